@@ -43,7 +43,7 @@ public final class Barriers {
   }
 
   /** Returns whether the barrier entries show that two states belong to different logs. */
-  static boolean areConflicting(SnapshotMetadata earlier, SnapshotMetadata later) {
+  public static boolean areConflicting(SnapshotMetadata earlier, SnapshotMetadata later) {
     Map<Integer, Barrier> unmatched = mapByReplica(earlier.getBarriersList());
     for (Barrier barrier : later.getBarriersList()) {
       Barrier expected =

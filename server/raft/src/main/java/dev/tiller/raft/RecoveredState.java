@@ -41,6 +41,17 @@ public final class RecoveredState {
     replayTerm(persistedTombstone.getTerm());
   }
 
+  /**
+   * Describes the state after the entry at {@code maxIndex}, or after the last one if that is
+   * earlier. The instance must not be passed to a node afterwards.
+   *
+   * @param maxIndex at least the index of {@code checkpoint}
+   */
+  public SnapshotMetadata describeState(SnapshotMetadata checkpoint, long maxIndex) {
+    logMetadata.alignWith(checkpoint);
+    return logMetadata.describeSnapshot(Math.min(maxIndex, logMetadata.getLastIndex()));
+  }
+
   LogMetadata getLogMetadata() {
     return logMetadata;
   }

@@ -9,6 +9,7 @@ import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbSettings;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.file.LocalFileSystem;
+import dev.tiller.storage.file.ReadOnlyFileSystem;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -21,6 +22,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's data directory, locked against other processes while it is open.
@@ -40,10 +42,10 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final Path store;
-  private final DirectoryLock lock;
+  private final @Nullable DirectoryLock lock;
   private boolean isPreparedForWrites;
 
-  private DataDirectory(Path root, DirectoryLock lock) {
+  private DataDirectory(Path root, @Nullable DirectoryLock lock) {
     this.root = root;
     this.store = root.resolve("store");
     this.lock = lock;
@@ -68,6 +70,29 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns whether a broker has initialized {@code root}. */
+  public static boolean hasStore(Path root) {
+    return Files.isDirectory(root.resolve("store"));
+  }
+
+  /**
+   * Locks {@code root} against brokers without changing any file. The caller may then use only
+   * {@link #openReadOnlyStore} and {@link #openReadOnlyWalFileSystem}.
+   */
+  public static DataDirectory openReadOnly(Path root) {
+    try {
+      return new DataDirectory(root, DirectoryLock.acquireSharedLock(root));
+    } catch (IOException e) {
+      throw new StorageException(
+          "cannot lock data directory %s: %s; stop its broker".formatted(root, e.getMessage()), e);
+    }
+  }
+
+  /** Returns the log's directory, in which every change throws. */
+  public FileSystem openReadOnlyWalFileSystem() {
+    return new ReadOnlyFileSystem(resolveComponent(WAL_DIRECTORY));
+  }
+
   /** Returns the log's directory, with direct I/O on file systems known to benefit from it. */
   public FileSystem openWalFileSystem() {
     Path directory = resolveComponent(WAL_DIRECTORY);
@@ -90,7 +115,7 @@ public final class DataDirectory implements AutoCloseable {
   /** Verifies the format version and opens the checkpoint store, without changing any file. */
   public CheckpointSnapshot openReadOnlyStore() {
     readFormatVersion();
-    return ReadOnlyRocksDbStore.open(resolveComponent(CHECKPOINT_DIRECTORY));
+    return ReadOnlyRocksDbStore.open(requireExisting(getStoreReplacement().findCurrentDirectory()));
   }
 
   /**
@@ -144,7 +169,9 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() {
     try {
-      lock.close();
+      if (lock != null) {
+        lock.close();
+      }
     } catch (IOException e) {
       throw new StorageException("cannot unlock data directory " + root, e);
     }

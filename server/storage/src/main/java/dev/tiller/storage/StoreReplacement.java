@@ -51,9 +51,18 @@ public final class StoreReplacement {
 
   /** Completes an installation that a crash has interrupted. */
   void completeInstallation() throws IOException {
-    if (Files.notExists(directory) && Files.exists(oldDirectory) && Files.exists(newDirectory)) {
+    if (isInstallationInterrupted()) {
       renameDurably(newDirectory, directory);
     }
+  }
+
+  /** Returns the directory of the store that is in effect. */
+  Path findCurrentDirectory() {
+    return isInstallationInterrupted() ? newDirectory : directory;
+  }
+
+  private boolean isInstallationInterrupted() {
+    return Files.notExists(directory) && Files.exists(oldDirectory) && Files.exists(newDirectory);
   }
 
   /** Deletes the replacement or the replaced store that an earlier process has left. */

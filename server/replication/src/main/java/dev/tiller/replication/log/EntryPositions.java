@@ -38,6 +38,11 @@ public final class EntryPositions {
     return containsEntry(nextIndex) ? positions.getLong(toOffset(nextIndex)) : NO_POSITION;
   }
 
+  /** Returns the position of an entry that this log contains. */
+  public long getPosition(long index) {
+    return positions.getLong(toOffset(index));
+  }
+
   /** Returns the total size of the entries after {@code index}. */
   public long getBytesAfter(long index) {
     long sizeBytes = 0;

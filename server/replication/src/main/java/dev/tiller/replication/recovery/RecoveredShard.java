@@ -47,6 +47,7 @@ public final class RecoveredShard {
   private @Nullable ShardCheckpoint checkpoint;
   private SnapshotMetadata.Builder applied = SnapshotMetadata.newBuilder();
   private long unappliedBytes;
+  private long lastRecordedAppliedIndex;
   private boolean isApplying = true;
   private @Nullable KeyRange skippedRange;
   private boolean hasEmptyMarker;
@@ -109,6 +110,11 @@ public final class RecoveredShard {
   public boolean isMarkedEmpty() {
     // A snapshot offer can overtake the news that the split was skipped, which then prevails.
     return hasEmptyMarker && skippedRange == null;
+  }
+
+  /** Returns the highest applied index that a replayed record names. */
+  long getLastRecordedAppliedIndex() {
+    return lastRecordedAppliedIndex;
   }
 
   void setHardState(HardState hardState) {
@@ -249,6 +255,7 @@ public final class RecoveredShard {
       unclaimedRecords.forEach(damaged -> damaged.onEntryRestored(entry));
     }
     raftState.replayEntry(entry);
+    lastRecordedAppliedIndex = Math.max(lastRecordedAppliedIndex, record.getAppliedIndex());
     positions.addEntry(index, position, entry.getSizeBytes());
     while (!unappliedEntries.isEmpty() && unappliedEntries.getLast().index() >= index) {
       unappliedBytes -= unappliedEntries.removeLast().getSizeBytes();

@@ -1,12 +1,7 @@
 package dev.tiller.replication.recovery;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Int64Value;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.RouteRange;
-import dev.tiller.replication.format.ShardCheckpoint;
-import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.replication.store.MetadataKind;
@@ -20,17 +15,14 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
-import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
-import dev.tiller.storage.wal.RecordHandler;
 import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Opens a broker's data and rebuilds its shards in one pass over the WAL. It changes no file until
  * the checkpoint store and the WAL have proved usable together. It blocks.
  */
-public final class Recovery implements RecordHandler {
+public final class Recovery extends ShardReplay {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
   /** A read error can be transient, and a quarantine costs every replica of the broker. */
@@ -60,21 +52,11 @@ public final class Recovery implements RecordHandler {
       int damagedBatchCount) {}
 
   private final HostStorage storage;
-  private final BufferMemory memory;
-  private final long maxUnappliedBytes;
-  private final Map<Integer, RecoveredShard> shards = new TreeMap<>();
-  private final Map<String, ByteString> localRecords = new TreeMap<>();
-  private long unappliedBytes;
-  private int damagedBatchCount;
   private @Nullable CheckpointStore store;
 
-  /** The position before which the checkpoint store needs no WAL record. */
-  private long neededPosition;
-
   private Recovery(HostStorage storage, long hashSeed, long maxUnappliedBytes) {
+    super(hashSeed, maxUnappliedBytes);
     this.storage = storage;
-    this.memory = new BufferMemory(hashSeed);
-    this.maxUnappliedBytes = maxUnappliedBytes;
   }
 
   /**
@@ -119,7 +101,7 @@ public final class Recovery implements RecordHandler {
       OpenStorage.Parts parts =
           new OpenStorage.Parts(storage, wal, repairable, new SoleCopyMarker(fileSystem));
       return new Result(
-          parts, memory, List.copyOf(shards.values()), localRecords, damagedBatchCount);
+          parts, memory, List.copyOf(shards.values()), localRecords, getDamagedBatchCount());
     } catch (RuntimeException e) {
       if (wal != null) {
         wal.close();
@@ -134,86 +116,10 @@ public final class Recovery implements RecordHandler {
   /** Damage can have taken either the checkpoints or the marker's directory. */
   private boolean hasOnlyReplica() {
     try {
-      return shards.values().stream().anyMatch(Recovery::hasOneVoter)
+      return shards.values().stream().anyMatch(ShardReplay::hasOneVoter)
           || new SoleCopyMarker(storage.openWalFileSystem()).isPresent();
     } catch (CorruptionException e) {
       return false;
-    }
-  }
-
-  private static boolean hasOneVoter(RecoveredShard shard) {
-    return shard.getApplied().getMembership().getVotersCount() == 1;
-  }
-
-  private void readMetadata(CheckpointReader store) {
-    MetadataKind.HARD_STATE.readShardRecords(
-        store,
-        (shardId, value) ->
-            getShard(shardId).setHardState(Records.parseRecord(HardState.parser(), value)));
-    MetadataKind.CHECKPOINT.readShardRecords(
-        store,
-        (shardId, value) ->
-            getShard(shardId).setCheckpoint(Records.parseRecord(ShardCheckpoint.parser(), value)));
-    MetadataKind.SKIPPED_SPLIT.readShardRecords(
-        store,
-        (shardId, value) ->
-            getShard(shardId).markSkippedSplit(Records.parseRecord(RouteRange.parser(), value)));
-    MetadataKind.EMPTY_REPLICA.readShardRecords(
-        store, (shardId, value) -> getShard(shardId).markEmpty());
-    MetadataKind.LOCAL_RECORD.readRecords(
-        store, (name, value) -> localRecords.put(name.toStringUtf8(), value));
-    ByteString key = MetadataKind.WAL_POSITION.createKey(ByteString.EMPTY);
-    ByteString value = store.multiGet(List.of(key)).get(0);
-    neededPosition = value == null ? 0 : Records.parseRecord(Int64Value.parser(), value).getValue();
-  }
-
-  @Override
-  public void onRecord(long position, ByteString payload) {
-    WalRecord record = Records.parseRecord(WalRecord.parser(), payload);
-    RecoveredShard shard = getShard(record.getShardId());
-    unappliedBytes -= shard.getUnappliedBytes();
-    shard.replayRecord(position, record);
-    if (unappliedBytes + shard.getUnappliedBytes() > maxUnappliedBytes) {
-      shard.stopApplying();
-    }
-    unappliedBytes += shard.getUnappliedBytes();
-  }
-
-  @Override
-  public void onDamagedBatch(CorruptionException damage) {
-    LOG.error("Replaying the WAL around damage: {}", damage.getMessage());
-    damagedBatchCount++;
-    shards.values().forEach(RecoveredShard::onWalDamaged);
-  }
-
-  /**
-   * Attributes the loss to the shard that the record names, if it fits there. Should that be wrong,
-   * the true shard either shows a gap or looks rolled back, which the restart rule covers. It does
-   * not cover an only replica, so each of those counts a record with an unverified header as its
-   * own.
-   */
-  @Override
-  public void onDamagedRecord(long position, ByteString payload, boolean isPrefixVerified) {
-    if (position < neededPosition) {
-      return;
-    }
-    WalRecord record = parseDamagedRecord(payload);
-    RecoveredShard namedShard = shards.get(record.getShardId());
-    if (namedShard == null) {
-      shards.values().forEach(RecoveredShard::onRecordLost);
-    } else if (!namedShard.claimDamagedRecord(record)) {
-      DamagedRecord damaged = namedShard.deferClaim(record);
-      shards.values().forEach(shard -> shard.addPossibleLoss(damaged));
-    }
-    if (!isPrefixVerified) {
-      shards.values().stream().filter(Recovery::hasOneVoter).forEach(RecoveredShard::onRecordLost);
-    }
-  }
-
-  @Override
-  public void onRecordsLost(long endPosition) {
-    if (endPosition > neededPosition) {
-      shards.values().forEach(RecoveredShard::onRecordLost);
     }
   }
 
@@ -229,9 +135,8 @@ public final class Recovery implements RecordHandler {
   /** Opens the store before the WAL allocates a segment, which could take the space for that. */
   @Override
   public void onReplayEnded(long releasedPosition, long endPosition) {
-    verifyWalPosition(releasedPosition, endPosition);
+    super.onReplayEnded(releasedPosition, endPosition);
     for (RecoveredShard shard : shards.values()) {
-      shard.finishReplay();
       if (shard.getHardState().getLostRecords() && hasOneVoter(shard)) {
         throw new CorruptionException(describeLoss(shard));
       }
@@ -241,16 +146,6 @@ public final class Recovery implements RecordHandler {
 
   private static String describeLoss(RecoveredShard shard) {
     return "shard " + shard.getShardId() + " may have lost WAL records";
-  }
-
-  private static WalRecord parseDamagedRecord(ByteString payload) {
-    WalRecord.Builder record = WalRecord.newBuilder();
-    try {
-      record.mergeFrom(payload);
-    } catch (InvalidProtocolBufferException e) {
-      LOG.debug("Only the leading fields of a damaged WAL record are readable", e);
-    }
-    return record.build();
   }
 
   /** A loss must still be known when the damaged part of the WAL has been reused. */
@@ -275,15 +170,6 @@ public final class Recovery implements RecordHandler {
     }
   }
 
-  /** Detects a deleted WAL, which looks new, and a store that silently lost its last flushes. */
-  private void verifyWalPosition(long releasedPosition, long endPosition) {
-    if (neededPosition < releasedPosition || neededPosition > endPosition) {
-      throw new CorruptionException(
-          "the checkpoint store needs the WAL from position %d, but it spans %d to %d"
-              .formatted(neededPosition, releasedPosition, endPosition));
-    }
-  }
-
   private static void deletePartialSnapshots(RepairableStore store) {
     CheckpointBatch batch = new CheckpointBatch();
     MetadataKind.PARTIAL_SNAPSHOT.readShardRecords(
@@ -296,9 +182,5 @@ public final class Recovery implements RecordHandler {
     if (!batch.isEmpty()) {
       store.write(batch);
     }
-  }
-
-  private RecoveredShard getShard(int shardId) {
-    return shards.computeIfAbsent(shardId, id -> new RecoveredShard(id, memory));
   }
 }

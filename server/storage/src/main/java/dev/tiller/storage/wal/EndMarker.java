@@ -38,8 +38,16 @@ final class EndMarker implements AutoCloseable {
 
   /** Reports a marker that is damaged or beyond {@code endPosition}, and then deletes it. */
   synchronized void verifyEnd(long endPosition, RecordHandler handler) throws IOException {
+    if (!checkEnd(endPosition, handler)) {
+      fileSystem.deleteFile(FILE_NAME);
+      fileSystem.syncDirectory();
+    }
+  }
+
+  /** Reports a marker that is damaged or beyond {@code endPosition}, and then returns false. */
+  synchronized boolean checkEnd(long endPosition, RecordHandler handler) throws IOException {
     if (!fileSystem.listFiles().contains(FILE_NAME)) {
-      return;
+      return true;
     }
     long markedPosition = readPosition();
     isPresent = markedPosition > 0 && markedPosition <= endPosition;
@@ -49,9 +57,8 @@ final class EndMarker implements AutoCloseable {
           new CorruptionException(
               "WAL ends at position %d, but its file %s %s"
                   .formatted(endPosition, FILE_NAME, finding)));
-      fileSystem.deleteFile(FILE_NAME);
-      fileSystem.syncDirectory();
     }
+    return isPresent;
   }
 
   /** Durably stores {@code position}, up to which the segments must be synced. */

@@ -52,6 +52,21 @@ final class WalRecovery {
     for (Segment segment : manifest.segments()) {
       files.getFile(segment).sync();
     }
+    Result result = readRecords(handler);
+    long position = result.endPosition();
+    endMarker.verifyEnd(position, handler);
+    handler.onReplayEnded(manifest.getReleasedPosition(), position);
+    // The next batch gets the same stamp, so leftovers would make a second tear look like
+    // corruption.
+    if (tornEndPosition > position) {
+      LOG.info("Discarding a torn WAL batch at positions {} to {}", position, tornEndPosition);
+      eraseRange(position, tornEndPosition);
+    }
+    return result;
+  }
+
+  /** Passes the records of every complete batch to {@code handler}, and changes no file. */
+  Result readRecords(RecordHandler handler) throws IOException {
     List<Long> replayCandidates = new ArrayList<>();
     long position = manifest.replayPosition();
     while (position < manifest.getEndPosition()) {
@@ -72,14 +87,6 @@ final class WalRecovery {
         replayCandidates.add(nextPosition);
       }
       position = nextPosition;
-    }
-    endMarker.verifyEnd(position, handler);
-    handler.onReplayEnded(manifest.getReleasedPosition(), position);
-    // The next batch gets the same stamp, so leftovers would make a second tear look like
-    // corruption.
-    if (tornEndPosition > position) {
-      LOG.info("Discarding a torn WAL batch at positions {} to {}", position, tornEndPosition);
-      eraseRange(position, tornEndPosition);
     }
     return new Result(position, replayCandidates);
   }
