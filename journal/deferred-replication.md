@@ -70,3 +70,18 @@ The costs:
 - It has more to catch up on when a member of the majority fails: up to 9 MiB per shard instead of 6.
 
 Dropping the deletion of an omitted row as well is unsound; `PayloadCompactor` lists the steps of the failure.
+
+## A usable third copy
+
+Omitting every replaced write left the third replica without any recent version of a row that is rewritten within 500 ms: the shard row,
+the counts, a busy key's state. With two disks lost, the survivor was no state that the shard had ever had, and its omitted writes have no
+keys, so nothing could tell which rows were old.
+
+| Option | Verdict |
+|---|---|
+| Compact fixed windows, and let the follower apply only whole ones | Exact, but omits only half of the messages that live half a window, sends in bursts, and needs a rule for checkpoints inside a window |
+| Omit any insertion that a deletion cancels | The recovery would have to repair every table's invariants, including those of later tables |
+| **Omit only such insertions, in the tables that the service names** | The queue service names messages and outbox records, which have the bodies |
+
+The survivor is then the state after its last entry, minus messages that were stored at most 500 ms before a commit that it lacks.
+The forced recovery closes those gaps. The third replica now also receives the shard, queue, key, watermark and state rows.

@@ -16,6 +16,7 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
@@ -109,6 +110,11 @@ public final class QueueService implements ShardService {
   public boolean isRefusingCommits() {
     return runtime.commitRefusals.isSustained()
         || (shard != null && shard.getOutbox().hasStalledOutputs());
+  }
+
+  @Override
+  public boolean canOmitRows(int table) {
+    return table == Tables.MESSAGE || table == Tables.OUTBOX;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tiller.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.AppendRequest;
@@ -8,6 +10,7 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,11 +109,12 @@ final class DeferredAppends {
     }
     stopDeferring();
     deferredVoterIds = voterIds;
+    IntPredicate canOmitRows = requireNonNull(replica.getSession())::canOmitRows;
     for (int voterId : voterIds) {
       queues.add(
           new DeferredRequests(
               host.settings.raft().maxInflightBytes(),
-              this::compactEntry,
+              entry -> compactEntry(entry, canOmitRows),
               message -> replica.shard.sendMessage(voterId, message)));
     }
   }
@@ -149,8 +153,8 @@ final class DeferredAppends {
     return null;
   }
 
-  private Entry compactEntry(Entry entry) {
-    SharedBuffer payload = replica.rows.committedEntries.compactPayload(entry.index());
+  private Entry compactEntry(Entry entry, IntPredicate canOmitRows) {
+    SharedBuffer payload = replica.rows.committedEntries.compactPayload(entry.index(), canOmitRows);
     if (payload == null) {
       entry.payload().retain();
       return entry;

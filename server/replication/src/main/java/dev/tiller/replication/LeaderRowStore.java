@@ -267,6 +267,10 @@ final class LeaderRowStore extends AbstractRowStore {
     return term;
   }
 
+  boolean canOmitRows(int table) {
+    return service.canOmitRows(table);
+  }
+
   long getOperationCount() {
     return service.getOperationCount();
   }

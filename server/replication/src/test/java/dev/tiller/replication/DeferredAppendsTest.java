@@ -4,8 +4,11 @@ import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.replication.fixture.CounterService;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.recovery.StoppedBroker;
+import dev.tiller.replication.recovery.StoppedReplica;
 import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
 import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
 import java.util.List;
@@ -140,6 +143,29 @@ class DeferredAppendsTest {
     cluster.assertStoresConverge();
   }
 
+  @Test
+  void deferredVoterAloneHasARecentVersionOfARowThatIsRewrittenContinuously() {
+    long endMs = cluster.getTimeMs() + 30L * SETTINGS.tickMs();
+    while (cluster.getTimeMs() < endMs) {
+      incrementCounter();
+    }
+    int expectedCount = incrementCounter();
+    endMs = cluster.getTimeMs() + 10L * SETTINGS.tickMs();
+    while (cluster.getTimeMs() < endMs) {
+      incrementCounter();
+    }
+    deliverPartOfATickAndCrash();
+
+    TestBroker.Disk disk = cluster.getBroker(3).disk;
+    try (StoppedBroker broker = new StoppedBroker(disk.store(), disk.files())) {
+      StoppedReplica replica = broker.listReplicas().get(0);
+      assertThat(replica.omissions()).isEqualTo(StoppedReplica.Omissions.INSERTS);
+      assertThat(broker.readRows(SHARD_ID).scanTable(CounterService.COUNTER_TABLE, replica.range()))
+          .singleElement()
+          .matches(row -> Integer.parseInt(row.value().toStringUtf8()) >= expectedCount);
+    }
+  }
+
   /** The deferred voter gets only the first of the requests that the leader releases together. */
   private void deliverPartOfATickAndCrash() {
     cluster.getBroker(3).maxFrameMessageCount = 1;
@@ -166,9 +192,9 @@ class DeferredAppendsTest {
     return cluster.await(cluster.getBroker(brokerId).getManager().vouchForReplica(SHARD_ID));
   }
 
-  private void incrementCounter() {
+  private int incrementCounter() {
     CompletableFuture<Integer> count = new CompletableFuture<>();
     leader.findService(SHARD_ID).incrementCounter(0, count::complete);
-    cluster.await(count);
+    return cluster.await(count);
   }
 }

@@ -41,6 +41,15 @@ public interface ShardService {
     return false;
   }
 
+  /**
+   * Returns whether a deferred voter may be spared the rows of {@code table} that are deleted soon
+   * after their insertion. A forced recovery must be able to use a replica that lacks such rows and
+   * their deletions.
+   */
+  default boolean canOmitRows(int table) {
+    return false;
+  }
+
   /** Returns ascending route keys that divide the recent load into at most {@code partCount}. */
   default List<Long> chooseSplitKeys(int partCount) {
     return List.of();

@@ -66,6 +66,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public boolean canOmitRows(int table) {
+    return delegate.canOmitRows(table);
+  }
+
+  @Override
   public long getWaitingSendCount() {
     return delegate.getWaitingSendCount();
   }

@@ -6,6 +6,7 @@ import dev.tiller.shard.mutation.Split;
 import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -115,14 +116,15 @@ public final class CommittedEntryBuffer {
   }
 
   /**
-   * Returns the payload of the held entry at {@code index} without the writes that committed ones
-   * replace, or null if there are none. The caller must release it.
+   * Returns the payload of the held entry at {@code index} without the insertions that committed
+   * deletions cancel in the tables that {@code canOmitRows} accepts, or null if there are none. The
+   * caller must release it.
    */
-  public @Nullable SharedBuffer compactPayload(long index) {
+  public @Nullable SharedBuffer compactPayload(long index, IntPredicate canOmitRows) {
     HeldEntry entry = entriesByIndex.get(index);
     return entry == null
         ? null
-        : compactor.compactPayload(entry.payload(), entry.firstPosition(), entry.endPosition());
+        : compactor.compactPayload(entry.payload(), entry.firstPosition(), canOmitRows);
   }
 
   /** Frees part of the memory that only a higher load needed. */

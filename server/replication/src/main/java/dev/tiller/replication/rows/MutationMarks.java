@@ -23,6 +23,9 @@ final class MutationMarks {
   /** This is the newest write of a recently inserted row, whose deletion is likely to follow. */
   private static final int AWAITS_DELETION = 4;
 
+  /** Goes with {@link #REPLACED}: the replacing mutation is a deletion. */
+  private static final int DELETED = 8;
+
   private byte[] ring = new byte[MIN_CAPACITY];
   private long firstPosition;
   private long nextPosition;
@@ -45,7 +48,7 @@ final class MutationMarks {
       int replacedIndex = getRingIndex(nextPosition - distance);
       int inheritedMarks = ABSENT_BEFORE | (type == MutationType.PUT ? AWAITS_DELETION : 0);
       marks = ring[replacedIndex] & inheritedMarks;
-      ring[replacedIndex] = REPLACED;
+      ring[replacedIndex] = (byte) (type == MutationType.DELETE ? REPLACED | DELETED : REPLACED);
     }
     // The deletion of an omitted row that is no longer held would leave a tombstone.
     if (mutation.getValueLength() < MIN_AWAITED_BYTES && !mutation.isOmitted()) {
@@ -60,8 +63,8 @@ final class MutationMarks {
     ring[getRingIndex(nextPosition++)] = (byte) marks;
   }
 
-  boolean isReplaced(long position) {
-    return ring[getRingIndex(position)] == REPLACED;
+  boolean isDeleted(long position) {
+    return (ring[getRingIndex(position)] & DELETED) != 0;
   }
 
   /** Returns whether no mutation before {@code endPosition} awaits a deletion. */
@@ -78,7 +81,7 @@ final class MutationMarks {
     int index = getRingIndex(position);
     int marks = ring[index];
     if ((marks & ABSENT_BEFORE) == 0) {
-      return marks == REPLACED ? null : type;
+      return (marks & REPLACED) != 0 ? null : type;
     }
     ring[index] = (byte) (marks & ~ABSENT_BEFORE);
     return type == MutationType.DELETE ? null : MutationType.INSERT;

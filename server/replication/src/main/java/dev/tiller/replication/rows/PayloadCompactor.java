@@ -2,15 +2,20 @@ package dev.tiller.replication.rows;
 
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationEncoder;
+import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Omits the keys and values of the writes that committed mutations replace.
+ * Omits the keys and values of insertions that committed deletions cancel. Other replaced writes
+ * stay, so a log that ends before those deletions lacks only short-lived rows. Otherwise it could
+ * lack every version of a row that is rewritten often, and a forced recovery could not use it.
  *
  * <p>The result can stand in for the entry in any log. Every replica that applies it goes on to
- * apply the replacements, and no service reads rows before it has applied every committed entry. A
+ * apply the deletions, and no service reads rows before it has applied every committed entry. A
  * deletion keeps its key, which prevents this failure:
  *
  * <ol>
@@ -29,23 +34,24 @@ final class PayloadCompactor {
     this.marks = marks;
   }
 
-  /** Returns a payload that the caller must release, or null if no write is replaced. */
+  /** Returns a payload that the caller must release, or null if nothing can be omitted. */
   @Nullable SharedBuffer compactPayload(
-      SharedBuffer payload, long firstPosition, long endPosition) {
-    if (!hasReplacedWrite(firstPosition, endPosition)) {
+      SharedBuffer payload, long firstPosition, IntPredicate canOmitRows) {
+    BitSet omissions = findOmissions(payload, firstPosition, canOmitRows);
+    if (omissions.isEmpty()) {
       return null;
     }
     MutationEncoder.beginPayload(writer);
     decoder.reset(payload);
-    for (long position = firstPosition; decoder.readMutation(); position++) {
-      if (!marks.isReplaced(position)) {
+    for (int index = 0; decoder.readMutation(); index++) {
+      if (!omissions.get(index)) {
         writer.writeBytes(
             payload, decoder.getKeyOffset(), decoder.getKeyLength() + decoder.getValueLength());
       }
     }
     int splitOffset = MutationEncoder.writeSplit(writer, decoder.reset(payload).getSplit());
-    for (long position = firstPosition; decoder.readMutation(); position++) {
-      boolean isOmitted = marks.isReplaced(position);
+    for (int index = 0; decoder.readMutation(); index++) {
+      boolean isOmitted = omissions.get(index);
       MutationEncoder.writeDescriptor(
           writer,
           decoder.getType(),
@@ -56,12 +62,18 @@ final class PayloadCompactor {
     return MutationEncoder.finishPayload(writer, splitOffset);
   }
 
-  private boolean hasReplacedWrite(long firstPosition, long endPosition) {
-    for (long position = firstPosition; position < endPosition; position++) {
-      if (marks.isReplaced(position)) {
-        return true;
+  /** Returns the indexes of the mutations to omit. */
+  private BitSet findOmissions(SharedBuffer payload, long firstPosition, IntPredicate canOmitRows) {
+    BitSet omissions = new BitSet();
+    decoder.reset(payload);
+    for (int index = 0; decoder.readMutation(); index++) {
+      if (marks.isDeleted(firstPosition + index)
+          && decoder.getType() == MutationType.INSERT
+          && !decoder.isOmitted()
+          && canOmitRows.test(decoder.readTable())) {
+        omissions.set(index);
       }
     }
-    return false;
+    return omissions;
   }
 }

@@ -10,6 +10,7 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.shard.mutation.RecentBatches;
 import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +86,19 @@ class CommittedEntryBufferTest {
     follower.held.applyEntries();
 
     assertThat(follower.buffers.findRow(Payloads.encodeKey(KEY))).isNull();
+  }
+
+  @Test
+  void rewrittenRowAndRowOfAnotherTableAreNotOmitted() {
+    RowKey otherKey = RowKey.of(TestRows.UNOMITTED_TABLE, 7);
+    commitMutation(INSERT, KEY, BODY);
+    commitMutation(PUT, KEY, BODY);
+    commitMutation(INSERT, otherKey, BODY);
+    commitMutation(DELETE, KEY, ByteString.EMPTY);
+    commitMutation(DELETE, otherKey, ByteString.EMPTY);
+
+    assertThat(List.of(1, 2, 3))
+        .allMatch(index -> leader.compactEntry(index).getLength() > BODY.size());
   }
 
   @Test

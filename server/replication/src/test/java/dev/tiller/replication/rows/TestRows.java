@@ -12,6 +12,8 @@ import java.util.List;
 
 /** One replica's log, held entries, write buffers and store. An entry's time is its index. */
 final class TestRows {
+  static final int UNOMITTED_TABLE = 9;
+
   final BufferMemory memory = new BufferMemory(1);
   final BufferStack buffers = new BufferStack(memory);
   final CommittedEntryBuffer held = new CommittedEntryBuffer(buffers, memory);
@@ -33,7 +35,7 @@ final class TestRows {
 
   /** Returns a copy on the heap, which is compacted if the entry is still held. */
   SharedBuffer compactEntry(int index) {
-    SharedBuffer compacted = held.compactPayload(index);
+    SharedBuffer compacted = held.compactPayload(index, table -> table != UNOMITTED_TABLE);
     if (compacted == null) {
       return log.get(index - 1);
     }
