@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -208,6 +209,30 @@ class HttpRefusalTest extends HttpFixture {
             reply -> reply.status() != 200 && reply.status() != 503)
         .expectProblem(429, "OVERLOADED");
     assertThat(readQueueField("ready")).isEqualTo(sequence.get() - 1);
+  }
+
+  @Test
+  void concurrentForwardedSendsExceedMaxDepthByOneRequest() {
+    http.sendGuarded("PUT", queuePath, "{'max_depth':100}").expectSuccess();
+    String message = "{'queue':'" + queue + "','body':''}";
+    String send =
+        "{'epoch':1,'first_sequence':1,'messages':[%s]}"
+            .formatted(String.join(",", Collections.nCopies(1000, message)));
+    List<String> producerIds =
+        Stream.generate(() -> http.post("/v1/producers", "").expectSuccess().get("id").asText())
+            .limit(8)
+            .toList();
+
+    List<Future<Reply>> replies =
+        producerIds.stream()
+            .map(id -> http.sendRequest("POST", "/v1/producers/" + id + "/send", send))
+            .toList();
+
+    assertThat(replies.stream().map(reply -> reply.await()).filter(reply -> reply.status() != 200))
+        .hasSize(7)
+        .map(reply -> reply.expectProblem(429, "OVERLOADED"))
+        .containsOnly("queue \"" + queue + "\" refuses sends: it has reached its max_depth of 100");
+    assertThat(readQueueField("ready")).isEqualTo(1000);
   }
 
   @ParameterizedTest

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Repeats an idempotent request with backoff until it succeeds, is refused for good or times out. A
  * timeout yields {@code OUTCOME_UNKNOWN} if any attempt may have been applied, and otherwise {@code
  * OVERLOADED} or {@code UNAVAILABLE}. A request that needs a ticket is repeated at once with the
- * one in its refusal. Owned by the pool's loop.
+ * one in its refusal. A send to a queue at its {@code max_depth} gets only the first retries,
+ * during which the shard polls the queue's other shards. Owned by the pool's loop.
  */
 public final class RetryingRequest implements ResponseHandler {
   /** Receives the outcome, once. */
@@ -111,7 +112,7 @@ public final class RetryingRequest implements ResponseHandler {
       makeAttempt();
       return;
     }
-    if (!Failures.isRetriable(response.getFailure().getCode())) {
+    if (!Failures.isRetriable(response.getFailure().getCode()) || isQueueFull(response)) {
       finish(response);
       return;
     }
@@ -133,6 +134,12 @@ public final class RetryingRequest implements ResponseHandler {
   @Override
   public void setTimeoutListener(TimeoutListener listener) {
     timeoutListener = listener;
+  }
+
+  private boolean isQueueFull(Response response) {
+    return response.getFailure().getAtMaxDepth()
+        && failureCount >= UNRESERVED_RETRY_COUNT
+        && !outcomeUnknown;
   }
 
   private void makeAttempt() {

@@ -1,7 +1,13 @@
 package dev.tiller.queue.enqueue;
 
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.ReserveDepth;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.ordering.QueueState;
@@ -13,15 +19,23 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which queues have no room for sends. {@link GrowthLimiter} limits other writes. */
 public final class SendAdmission implements ShardComponent {
+  static final Failure DESTINATION_REFUSAL =
+      createRefusal("the destination shard is full, overloaded or unavailable");
+  private static final Failure DISK_REFUSAL = createRefusal("the disk is full");
+  private static final Failure OUTBOX_REFUSAL =
+      createRefusal("too many earlier messages wait for another shard to store them");
 
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final Outbox outbox;
+  private final ReservedDepths reservedDepths;
 
   /** For the shard's first and last queue, if they have a limit and span shards. */
   private final Map<QueueState, RemoteDepths> remoteDepthsByQueue = new HashMap<>();
@@ -31,27 +45,45 @@ public final class SendAdmission implements ShardComponent {
     this.runtime = runtime;
     this.queues = queues;
     this.outbox = outbox;
+    reservedDepths = new ReservedDepths(runtime.loop);
   }
 
-  /** Returns why a send to {@code routeKey} is refused now, or null if it is accepted. */
-  public @Nullable String findRefusalReason(long routeKey) {
-    if (runtime.store.isDiskFull()) {
-      return "the disk is full";
-    }
-    if (!runtime.range.contains(routeKey)) {
-      return outbox.isRefusingSends(routeKey)
-          ? "the destination shard is full, overloaded or unavailable"
-          : null;
-    }
-    QueueState queue = queues.getQueue(RouteKeys.getQueueId(routeKey));
-    return isAtMaxDepth(queue) ? "the queue has reached its max_depth" : null;
+  /** Returns the refusal of a send to {@code routeKey}, or null if it is accepted now. */
+  public @Nullable Failure checkSend(long routeKey) {
+    return addQueueName(routeKey, findRefusal(routeKey));
   }
 
-  /** Like {@link #findRefusalReason(long)}, for a send of {@code session} on its own shard. */
-  public @Nullable String findRefusalReason(RowKey session, long routeKey, int messageCount) {
-    return outbox.getMemory().isRefusingRecord(session, routeKey, messageCount)
-        ? "too many earlier messages wait for another shard to store them"
-        : findRefusalReason(routeKey);
+  /**
+   * Like {@link #checkSend(long)}, for a send of {@code session} on its own shard.
+   *
+   * @param reservation the result of {@link #createReservation}, after its answers
+   */
+  public @Nullable Failure checkSend(
+      RowKey session, long routeKey, int messageCount, @Nullable DepthReservation reservation) {
+    Failure refusal =
+        reservation == null ? null : reservation.findRefusal(RouteKeys.getQueueId(routeKey));
+    if (refusal == null) {
+      refusal =
+          outbox.getMemory().isRefusingRecord(session, routeKey, messageCount)
+              ? OUTBOX_REFUSAL
+              : findRefusal(routeKey);
+    }
+    return addQueueName(routeKey, refusal);
+  }
+
+  /** Returns the reservation that a send of {@code messages} needs, or null if it needs none. */
+  public @Nullable DepthReservation createReservation(List<MessageView> messages) {
+    DepthReservation reservation = null;
+    for (int index = 0; index < messages.size(); index++) {
+      long routeKey = messages.get(index).routeKey();
+      if (!runtime.range.contains(routeKey)
+          && getMaxDepth(RouteKeys.getQueueId(routeKey)) != 0
+          && runtime.catalog.hasFeatureLevel(FeatureLevel.V4)) {
+        reservation = reservation == null ? new DepthReservation(runtime) : reservation;
+        reservation.addMessage(routeKey);
+      }
+    }
+    return reservation;
   }
 
   /** Counts a refused send for the shard's status if another shard has no disk space for it. */
@@ -73,25 +105,63 @@ public final class SendAdmission implements ShardComponent {
   public void onTick() {
     pollIfDivided(runtime.range.start());
     pollIfDivided(runtime.range.end());
+    reservedDepths.removeExpiredReservations();
+  }
+
+  /** Returns whether other shards should stop forwarding sends to {@code routeKey}. */
+  boolean isRefusingSends(long routeKey) {
+    // The shard of a redirected record's route key may be another one.
+    return runtime.store.isDiskFull()
+        || (runtime.range.contains(routeKey)
+            ? computeFreeCapacity(queues.getQueue(RouteKeys.getQueueId(routeKey))) <= 0
+            : outbox.isRefusingSends(routeKey));
+  }
+
+  /** Nothing is stored, so the answer waits for no commit. */
+  void onReserveDepth(Call call, ReserveDepth request) {
+    runWithQueue(
+        call,
+        request.getRouteKey(),
+        queue -> {
+          // A repeated request must not count against itself.
+          reservedDepths.removeReservation(request.getReservationId());
+          Failure refusal = checkDepth(queue);
+          if (refusal != null) {
+            return TransferResponse.newBuilder().setDepthRefusal(refusal);
+          }
+          reservedDepths.addReservation(
+              request.getReservationId(), queue.queueId, request.getMessageCount());
+          return TransferResponse.newBuilder();
+        });
+  }
+
+  void onReleaseDepth(Call call, long reservationId) {
+    reservedDepths.removeReservation(reservationId);
+    call.respond(Response.newBuilder());
   }
 
   /** The answer is only an estimate, so it waits for no commit. */
   void onQueryDepth(Call call, long routeKey) {
+    runWithQueue(
+        call,
+        routeKey,
+        queue -> {
+          queues.recountIfEstimated(queue);
+          return TransferResponse.newBuilder()
+              .setDepth(Math.max(0, queue.getDepth()))
+              .setDepthEndKey(queue.range.end());
+        });
+  }
+
+  private void runWithQueue(
+      Call call, long routeKey, Function<QueueState, TransferResponse.Builder> handler) {
     if (!runtime.range.contains(routeKey)) {
       call.fail(runtime.createWrongShard());
       return;
     }
     DependentTask operation = new DependentTask();
     QueueState queue = queues.acquireQueue(RouteKeys.getQueueId(routeKey), operation);
-    operation.start(
-        () -> {
-          queues.recountIfEstimated(queue);
-          TransferResponse.Builder response =
-              TransferResponse.newBuilder()
-                  .setDepth(Math.max(0, queue.getDepth()))
-                  .setDepthEndKey(queue.range.end());
-          call.respond(Response.newBuilder().setTransfer(response));
-        });
+    operation.start(() -> call.respond(Response.newBuilder().setTransfer(handler.apply(queue))));
   }
 
   private void pollIfDivided(long boundaryKey) {
@@ -101,10 +171,49 @@ public final class SendAdmission implements ShardComponent {
     }
   }
 
-  private boolean isAtMaxDepth(QueueState queue) {
+  private @Nullable Failure findRefusal(long routeKey) {
+    if (runtime.store.isDiskFull()) {
+      return DISK_REFUSAL;
+    }
+    if (!runtime.range.contains(routeKey)) {
+      return outbox.isRefusingSends(routeKey) ? DESTINATION_REFUSAL : null;
+    }
+    return checkDepth(queues.getQueue(RouteKeys.getQueueId(routeKey)));
+  }
+
+  private @Nullable Failure addQueueName(long routeKey, @Nullable Failure refusal) {
+    if (refusal == null) {
+      return null;
+    }
+    QueueDescriptor queue = runtime.catalog.findQueue(RouteKeys.getQueueId(routeKey));
+    return queue == null
+        ? null
+        : refusal.toBuilder()
+            .setDetail("queue \"" + queue.getName() + "\" refuses sends: " + refusal.getDetail())
+            .build();
+  }
+
+  /**
+   * A reservation also counts between the storing of its messages and its release, so a refusal
+   * because of reservations does not claim that the queue is full.
+   */
+  private @Nullable Failure checkDepth(QueueState queue) {
+    long freeCapacity = computeFreeCapacity(queue);
+    if (freeCapacity > reservedDepths.getMessageCount(queue.queueId)) {
+      return null;
+    }
+    long maxDepth = getMaxDepth(queue.queueId);
+    return freeCapacity > 0
+        ? createRefusal("sends in progress may reach its max_depth of " + maxDepth)
+        : createRefusal("it has reached its max_depth of " + maxDepth).toBuilder()
+            .setAtMaxDepth(true)
+            .build();
+  }
+
+  private long computeFreeCapacity(QueueState queue) {
     long maxDepth = getMaxDepth(queue.queueId);
     if (maxDepth == 0) {
-      return false;
+      return Long.MAX_VALUE;
     }
     long freeCapacity = maxDepth - Math.max(0, queue.getDepth());
     if (queue.getRangeShare() < 1) {
@@ -113,7 +222,11 @@ public final class SendAdmission implements ShardComponent {
       freeCapacity -= remoteDepths.getTotalDepth();
       remoteDepths.pollIfNearLimit(freeCapacity);
     }
-    return freeCapacity <= 0;
+    return freeCapacity;
+  }
+
+  private static Failure createRefusal(String reason) {
+    return Failures.create(FailureCode.OVERLOADED, reason);
   }
 
   private long getMaxDepth(int queueId) {

@@ -64,6 +64,8 @@ public final class TransferReceiver {
       case CHECK_QUEUE_ID ->
           onCheckQueue(call, request.getCheckQueueId(), request.getSourceStartKey());
       case QUERY_DEPTH_KEY -> admission.onQueryDepth(call, request.getQueryDepthKey());
+      case RESERVE_DEPTH -> admission.onReserveDepth(call, request.getReserveDepth());
+      case RELEASE_DEPTH_ID -> admission.onReleaseDepth(call, request.getReleaseDepthId());
       case QUERY_WATERMARK -> onQueryWatermark(call, request.getQueryWatermark());
       case AWAIT_OUTBOX ->
           outbox.answerWhenAllStored(call, () -> call.respond(Response.newBuilder()));
@@ -278,7 +280,7 @@ public final class TransferReceiver {
   private void reportIfRefusing(
       long routeKey, long sourceStartKey, TransferResponse.Builder response) {
     int queueId = RouteKeys.getQueueId(routeKey);
-    if (admission.findRefusalReason(routeKey) != null) {
+    if (admission.isRefusingSends(routeKey)) {
       response.addRefusingQueueIds(queueId).setDiskFull(runtime.store.isDiskFull());
     }
     if (growth.isOutOfSpace(routeKey, sourceStartKey)

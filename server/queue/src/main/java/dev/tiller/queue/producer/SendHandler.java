@@ -7,9 +7,9 @@ import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.queue.enqueue.DepthReservation;
 import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
@@ -67,28 +67,50 @@ public final class SendHandler {
     }
     RowKey sessionKey = Session.getRowKey(send.session());
     Session readySession = sessions.findReadySession(sessionKey);
-    if (readySession != null && runtime.batchGate.isOpen() && writer.canStoreNow(send.messages())) {
+    DepthReservation reservation = admission.createReservation(send.messages());
+    if (readySession != null
+        && reservation == null
+        && runtime.batchGate.isOpen()
+        && writer.canStoreNow(send.messages())) {
       sessions.pinUntilCommit(readySession);
-      answerSend(call, readySession, throttled, onReleased);
+      answerSend(call, readySession, null, throttled, onReleased);
       return;
     }
     DependentTask operation = new DependentTask(runtime.batchGate);
     KeyPins pins = writer.pinKeys(send.messages(), operation);
+    if (reservation != null) {
+      reservation.reserveCapacity(operation);
+    }
     sessions.runOperation(
         sessionKey,
         operation,
         session -> {
+          long lastSequence = getLastSequence(session);
           if (ShardRuntime.failIfRevoked(call)) {
             onReleased.run();
           } else {
-            answerSend(call, session, throttled, onReleased);
+            answerSend(call, session, reservation, throttled, onReleased);
           }
           pins.releaseKeys();
+          if (reservation != null && getLastSequence(session) != lastSequence) {
+            outbox.runWhenStored(session.rowKey, reservation::releaseCapacity);
+          } else if (reservation != null) {
+            reservation.releaseCapacity();
+          }
         });
   }
 
-  private void answerSend(Call call, Session session, boolean throttled, Runnable onReleased) {
-    Response response = executeSend(call, session, throttled);
+  private static long getLastSequence(Session session) {
+    return session.row == null ? 0 : session.row.getLastSequence();
+  }
+
+  private void answerSend(
+      Call call,
+      Session session,
+      @Nullable DepthReservation reservation,
+      boolean throttled,
+      Runnable onReleased) {
+    Response response = executeSend(call, session, reservation, throttled);
     runtime.store.afterCommit(onReleased);
     Runnable answer = () -> call.respond(response);
     if (response.hasSend() || session.row == null) {
@@ -113,7 +135,8 @@ public final class SendHandler {
     return failure;
   }
 
-  private Response executeSend(Call call, Session session, boolean throttled) {
+  private Response executeSend(
+      Call call, Session session, @Nullable DepthReservation reservation, boolean throttled) {
     SendView send = call.getSend();
     SessionRow row = session.row;
     if (row == null
@@ -127,7 +150,7 @@ public final class SendHandler {
     int duplicateCount = (int) Math.min(send.messages().size(), Math.max(0, storedCount));
     Failure failure = checkSession(call, send, row);
     if (failure == null) {
-      failure = checkAdmission(session, send, duplicateCount);
+      failure = checkAdmission(session, send, reservation, duplicateCount);
     }
     if (failure != null) {
       return Response.newBuilder().setFailure(failure).build();
@@ -181,7 +204,8 @@ public final class SendHandler {
         : null;
   }
 
-  private @Nullable Failure checkAdmission(Session session, SendView send, int firstIndex) {
+  private @Nullable Failure checkAdmission(
+      Session session, SendView send, @Nullable DepthReservation reservation, int firstIndex) {
     for (int index = firstIndex; index < send.messages().size(); index++) {
       if (runtime.catalog.isDeleted(getQueueId(send, index))) {
         // Skipping the message would consume its sequence, and its resend would be a "duplicate".
@@ -189,16 +213,13 @@ public final class SendHandler {
             FailureCode.QUEUE_NOT_FOUND,
             "the queue of sequence " + (send.firstSequence() + index) + " does not exist");
       }
-      String reason =
-          admission.findRefusalReason(
-              session.rowKey, send.messages().get(index).routeKey(), send.messages().size());
-      QueueDescriptor queue =
-          reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));
-      if (queue != null) {
-        admission.recordRefusal(send.messages().get(index).routeKey());
+      long routeKey = send.messages().get(index).routeKey();
+      Failure refusal =
+          admission.checkSend(session.rowKey, routeKey, send.messages().size(), reservation);
+      if (refusal != null) {
+        admission.recordRefusal(routeKey);
         runtime.metrics.overloadedSends.increment();
-        return Failures.create(
-            FailureCode.OVERLOADED, "queue \"" + queue.getName() + "\" refuses sends: " + reason);
+        return refusal;
       }
     }
     return null;

@@ -62,6 +62,9 @@ class LateRequestScenarioTest {
           check_migration_key check_isolation_claim get_incarnation query_depth_key
           """);
 
+  /** They change nothing that is stored. {@code ForwardedDepthTest} has their expiry. */
+  private static final Set<String> RESERVATIONS = parseNames("reserve_depth release_depth_id");
+
   /** They precede a {@link Pipeline}. {@code BootstrapTest} delivers them late. */
   private static final Set<String> BOOTSTRAP_STEPS =
       parseNames("prepare_bootstrap bootstrap_order");
@@ -77,7 +80,7 @@ class LateRequestScenarioTest {
     UNIONS.forEach(
         union ->
             union.getRealOneofs().get(0).getFields().forEach(field -> types.add(field.getName())));
-    List.of(CONTAINERS, READS, BOOTSTRAP_STEPS).forEach(types::removeAll);
+    List.of(CONTAINERS, READS, RESERVATIONS, BOOTSTRAP_STEPS).forEach(types::removeAll);
 
     assertThat(types)
         .hasSameElementsAs(
