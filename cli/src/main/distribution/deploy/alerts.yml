@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: A shard has over 80% of its limit of producer names. See `tiller producer list`, and delete unused ones.
 
+      - alert: TillerShardRolledBack
+        expr: sum by (job) (tiller_shards_rolled_back) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A shard has stopped because its disks were rolled back. Run `tiller cluster recover`.
+
       - alert: TillerCommitLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tiller_commit_latency_seconds_bucket[5m]))) > 0.1
         for: 10m

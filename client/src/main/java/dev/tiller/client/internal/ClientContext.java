@@ -58,7 +58,6 @@ public final class ClientContext {
             environment.loop(), environment.network(), new ClusterPin(hello), settings.router());
     waits = new WaitSampler(environment.loop(), waitLog);
     router = new ShardRouter(pool, settings.bootstrapAddresses(), waits);
-    router.enableLostSplitDetection();
     leaderWatches =
         new LeaderWatches(
             pool,

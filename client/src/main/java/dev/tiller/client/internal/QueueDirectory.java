@@ -25,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves queue names to IDs and caches them. Owned by the loop. */
 public final class QueueDirectory {
-  /**
-   * The consecutive failures after which {@code STALE_METADATA} may mean that a restore has lost a
-   * cached ID, rather than that a broker lags.
-   */
-  public static final int LOST_ID_FAILURE_COUNT = 16;
-
   /** A full cache is cleared. */
   private static final int MAX_CACHED_QUEUES = 1 << 20;
 

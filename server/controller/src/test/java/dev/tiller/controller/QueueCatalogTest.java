@@ -1,12 +1,9 @@
 package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.InitialMetadata;
-import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.ControllerRequest;
@@ -25,15 +22,10 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
-import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -65,61 +57,6 @@ class QueueCatalogTest {
                 .getFailure()
                 .getDetail())
         .contains("max_retry_backoff_ms");
-  }
-
-  @Test
-  void restoredControllerNeitherReusesNorDeletesTheIdOfALostQueue() {
-    FakeShard controllerShard = cluster.shards.get(0);
-    Map<RowKey, ByteString> copy = Map.copyOf(controllerShard.rows);
-    Set<Integer> lostIds = new HashSet<>();
-    for (int count = 0; count < 3; count++) {
-      assertThat(lostIds.add(cluster.createQueue("queue-" + count))).isTrue();
-      ClusterMetadata metadata =
-          ClusterMetadata.fromRecords(
-              controllerShard.rows.values().stream()
-                  .map(row -> assertDoesNotThrow(() -> MetadataRecord.parseFrom(row)))
-                  .sorted(Comparator.comparingLong(MetadataRecord::getVersion))
-                  .toList());
-      assertThat(lostIds).noneMatch(metadata::isDeleted);
-
-      restoreController(copy, 5000);
-    }
-  }
-
-  @Test
-  void restoredControllerReusesNoIdAfterABurstOfCreations() {
-    verifyNewIdAfterRestore(10, 5000, 0);
-  }
-
-  @Test
-  void restoredControllerReusesNoIdWithTheClockSetBack() {
-    verifyNewIdAfterRestore(1, 60_000, -60_000);
-  }
-
-  private void verifyNewIdAfterRestore(int lostQueueCount, long elapsedMs, long clockShiftMs) {
-    FakeShard controllerShard = cluster.shards.get(0);
-    // The first leader skips no queue numbers.
-    cluster.setLeader(controllerShard, 2);
-    Map<RowKey, ByteString> copy = Map.copyOf(controllerShard.rows);
-    List<Integer> lostIds =
-        IntStream.range(0, lostQueueCount)
-            .mapToObj(index -> cluster.createQueue("lost-" + index))
-            .toList();
-    cluster.loop.advanceMs(elapsedMs);
-
-    restoreController(copy, clockShiftMs);
-
-    int newId = cluster.createQueue("new");
-    assertThat(lostIds.contains(newId)).as("new ID %d is in %s", newId, lostIds).isFalse();
-  }
-
-  private void restoreController(Map<RowKey, ByteString> copy, long clockShiftMs) {
-    FakeShard controllerShard = cluster.shards.get(0);
-    cluster.setLeader(controllerShard, 0);
-    controllerShard.rows.clear();
-    controllerShard.rows.putAll(copy);
-    cluster.loop.shiftWallClock(clockShiftMs);
-    cluster.setLeader(controllerShard, 1);
   }
 
   @Test

@@ -54,6 +54,9 @@ public final class QueueService implements ShardService {
   /** Null until the shard row has been read. */
   private @Nullable QueueShard shard;
 
+  /** Replaces {@link #shard} if the shard row has evidence of a rollback. */
+  private @Nullable RolledBackShard rolledBackShard;
+
   private boolean recovered;
   private boolean splitting;
 
@@ -67,14 +70,16 @@ public final class QueueService implements ShardService {
             runtime,
             (call, throttled, onReleased) ->
                 requireNonNull(shard).handleSend(call, throttled, onReleased));
-    runtime.waits.addCondition(Wait.Stage.RECOVERY, () -> !recovered);
+    runtime.waits.addCondition(Wait.Stage.RECOVERY, () -> !recovered && !isRolledBack());
     runtime.waits.addCondition(Wait.Stage.SPLIT, () -> splitting);
     context.store().get(ShardMetadata.getRowKey(context.range().start()), this::onShardRowRead);
   }
 
   @Override
   public void onCall(Call call) {
-    if (call.getBody() instanceof SendView send) {
+    if (rolledBackShard != null) {
+      rolledBackShard.handleCall(call);
+    } else if (call.getBody() instanceof SendView send) {
       producerBacklog.recordSend(send);
       sendScheduler.onSend(call);
     } else if (canServeNow(call)) {
@@ -88,7 +93,11 @@ public final class QueueService implements ShardService {
 
   @Override
   public void beforeSeal() {
-    requireNonNull(shard).beforeSeal();
+    if (rolledBackShard != null) {
+      rolledBackShard.beforeSeal();
+    } else {
+      requireNonNull(shard).beforeSeal();
+    }
   }
 
   @Override
@@ -104,6 +113,11 @@ public final class QueueService implements ShardService {
   @Override
   public long getOperationCount() {
     return loadSampler.getOperationCount();
+  }
+
+  @Override
+  public boolean isRolledBack() {
+    return rolledBackShard != null;
   }
 
   @Override
@@ -173,7 +187,15 @@ public final class QueueService implements ShardService {
   }
 
   private void onShardRowRead(@Nullable ByteString value) {
-    QueueShard newShard = new QueueShard(runtime, new ShardMetadata(runtime, value), loadSampler);
+    ShardMetadata metadata = new ShardMetadata(runtime, value);
+    Failure rollbackFailure = metadata.getIssuers().findRollbackFailure();
+    if (rollbackFailure != null) {
+      rolledBackShard = new RolledBackShard(runtime, metadata, rollbackFailure);
+      sendScheduler.failWaitingSends(rollbackFailure);
+      drainWaitingCalls(rolledBackShard::handleCall);
+      return;
+    }
+    QueueShard newShard = new QueueShard(runtime, metadata, loadSampler);
     shard = newShard;
     newShard.getCatalogBarrier().awaitCatalog(() -> newShard.recoverState(this::onRecovered));
   }

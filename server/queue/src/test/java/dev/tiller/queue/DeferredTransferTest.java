@@ -449,16 +449,8 @@ class DeferredTransferTest extends PreparedCommitFixture {
         .containsOnly(0);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoredPrepareWhoseFallbackWasSkippedKeepsItsOutput(boolean failOver) {
-    restoreAfterSkippedFallback(failOver, OUTPUT);
-
-    assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
-  }
-
   @Test
-  void skippedFallbackKeepsItsOutputAfterTwoRestores() {
+  void restoredPrepareWhoseFallbackWasSkippedKeepsItsOutput() {
     cluster.catalog.putQueue(OTHER, "other");
     exhaustAllowance(BILLING);
     Commit.Builder commit = leaseInput("deferred", OUTPUT);
@@ -473,49 +465,28 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
     source.restoreRows(copy);
     destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
-    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-    source.restoreRows(copy);
     worker.commit(commit);
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
 
     assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredShardStopsIfALostRecordHasOvertakenItsSkippedOutput(boolean failOver) {
+    restoreAfterSkippedFallback(failOver, OUTPUT);
+
+    assertThat(source.service.isRolledBack()).isTrue();
   }
 
   @Test
   void restoredPrepareKeepsASkippedOutputForItsSecondQueue() {
-    restoreAfterSkippedFallback(false, createMessage(OTHER, "held", "held"), OUTPUT);
+    RecordingCall retry =
+        restoreAfterSkippedFallback(false, createMessage(OTHER, "held", "held"), OUTPUT);
 
+    assertThat(retry.getFinalResponse().hasCommit()).isTrue();
     assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
     assertThat(drainQueue(OTHER)).containsExactlyInAnyOrder("held", "overtaking");
-  }
-
-  @Test
-  void restoredPrepareKeepsASkippedOutputBelowAnEarlierWatermark() {
-    restoreAfterSkippedFallback(true, createMessage(OTHER, "held", "held"), OUTPUT);
-
-    assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
-  }
-
-  @Test
-  void storedPrepareWithTwoOutputsIsFinishedAfterItsQueueWasSkipped() {
-    cluster.catalog.putQueue(OTHER, "other");
-    Commit.Builder commit = leaseInput("stored", OUTPUT, OUTPUT);
-    List<Call> transfers = captureTransfers();
-    worker.commit(commit);
-    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
-    destination.setReachable(true);
-    deliverCall(transfers.get(0));
-    exhaustAllowance(BILLING);
-    worker.commit(leaseInput("deferred", OTHER_OUTPUT));
-    commitToOtherQueue("overtaking");
-
-    source.restoreRows(copy);
-    RecordingCall retry = worker.commit(commit);
-    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-
-    assertThat(retry.getFinalResponse().getCommit().getDuplicate()).isTrue();
-    assertThat(drainQueue(OTHER)).containsExactly("overtaking");
-    assertThat(drainQueue(BILLING)).containsExactly(BODY, BODY);
   }
 
   /**
@@ -523,7 +494,7 @@ class DeferredTransferTest extends PreparedCommitFixture {
    * BILLING}, restores the source and retries the commit. With {@code failOver}, a later leader
    * issues that record.
    */
-  private void restoreAfterSkippedFallback(boolean failOver, OutgoingMessage... outputs) {
+  private RecordingCall restoreAfterSkippedFallback(boolean failOver, OutgoingMessage... outputs) {
     cluster.catalog.putQueue(OTHER, "other");
     exhaustAllowance(BILLING);
     Commit.Builder commit = leaseInput("deferred", outputs);
@@ -542,7 +513,7 @@ class DeferredTransferTest extends PreparedCommitFixture {
     destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
     RecordingCall retry = worker.commit(commit);
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-    assertThat(retry.getFinalResponse()).matches(response -> response.hasCommit());
+    return retry;
   }
 
   private static List<String> listBodies(List<Commit.Builder> commits, int queueId) {

@@ -7,17 +7,25 @@ import static dev.tiller.queue.TestCluster.createMessage;
 import static dev.tiller.queue.TestCluster.getFailureCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.protocol.wire.OpenSession;
-import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionOpened;
-import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.queue.rows.SessionRow;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
@@ -26,38 +34,116 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
-/** One shard returns to an earlier copy of its rows, while other shards and clients go on. */
+/** One shard returns to an earlier copy of its rows, while other shards and clients continue. */
 class RestoredShardTest extends PreparedCommitFixture {
   private final Map<RowKey, ByteString> copy = new TreeMap<>();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void newOutputsArriveOnceAlthoughTheirPositionsWereUsed(boolean prepared) {
-    String suffix = prepared ? BODY : "";
+  void outputAtAUsedPositionStopsTheShardAndIsNotConfirmed(boolean prepared) {
     saveCopy(source);
-    commitOutputs("lost", 5, "");
+    commitOutputs("lost", 5);
     cluster.failOver(DISPATCH);
     worker.reconnect();
-    commitOutputs("lost too", 5, "");
+    commitOutputs("lost too", 5);
     assertThat(drainOutputs()).hasSize(10);
     restoreCopy(source);
+    Commit.Builder commit = leaseMessage("k", createMessage(BILLING, "b", prepared ? BODY : "new"));
 
-    List<String> expectedBodies = commitOutputs("new", 12, suffix);
+    RecordingCall firstAttempt = worker.commit(commit);
 
-    assertThat(drainOutputs()).isEqualTo(expectedBodies);
+    assertStopped(source, "stored the outbox position");
+    assertThat(firstAttempt.getResponses()).noneMatch(RestoredShardTest::isSuccess);
+    assertThat(getFailureCode(worker.commit(commit))).isEqualTo(FailureCode.UNAVAILABLE);
+    assertThat(drainOutputs()).isEmpty();
   }
 
   @Test
-  void outputsThatSeveralLeadersWroteBeforeTheFirstTransferArrive() {
+  void stoppedShardChangesNoRowAfterAFailoverAndStillLogsCatalogVersions() {
     saveCopy(source);
-    commitOutputs("lost", 2, "");
+    Commit.Builder lostCommit = leaseMessage("lost");
+    restoreCopy(source);
+    destination.setReachable(false);
+    worker.commit(leaseMessage("k", OUTPUT));
+    leaseMessage("leased");
+    worker.commit(lostCommit);
+    assertStopped(source, "fencing token");
+    RowKey shardRowKey = ShardMetadata.getRowKey(source.range.start());
+    Map<RowKey, ByteString> expectedRows = new TreeMap<>(source.rows);
+    expectedRows.remove(shardRowKey);
+
+    restoreDestination();
+    source.failOver();
+    cluster.loop.advanceMs(TimeUnit.HOURS.toMillis(1));
+    RecordingCall barrier =
+        cluster.submitRequest(
+            source.range.start(),
+            ProtobufRequest.of(
+                Request.newBuilder()
+                    .setLogCatalogVersion(
+                        LogCatalogVersion.newBuilder().setRouteKey(source.range.start()))),
+            TestPrincipal.BROKER);
+
+    assertThat(barrier.getFinalResponse().hasCatalogVersionLogged()).isTrue();
+    assertThat(cluster.splitShard(source.range.start() + 1)).isFalse();
+    assertStopped(source, "fencing token");
+    assertThat(Maps.filterKeys(source.rows, key -> !key.equals(shardRowKey)))
+        .isEqualTo(expectedRows);
+    assertThat(drainOutputs()).isEmpty();
+  }
+
+  @Test
+  void evidenceThatDoesNotCommitStopsNothing() {
+    saveCopy(source);
+    Commit.Builder commit = leaseMessage("k");
+    Map<RowKey, ByteString> committedRows = Map.copyOf(source.rows);
+    // Like a deposed leader, it lacks its successor's lease and has no majority.
+    restoreCopy(source);
+    source.store.setCommitsPaused(true);
+
+    RecordingCall refused = worker.commit(commit);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    assertThat(refused.getResponses()).isEmpty();
+    assertThat(source.service.isRolledBack()).isFalse();
+    source.restoreRows(committedRows);
+    assertThat(worker.commit(commit).getFinalResponse().hasCommit()).isTrue();
+  }
+
+  @Test
+  void rowsThatFormat3StoredForItsRepairsOpen() throws InvalidProtocolBufferException {
+    TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
+    TestProducer fencedProducer = cluster.openProducer("relay");
+    RowKey sessionKey =
+        new RowKey(
+            Tables.NAMED_SESSION,
+            RouteKeys.ofProducerName("relay"),
+            ByteString.copyFromUtf8("relay"));
+    SessionRow.Builder session = SessionRow.parseFrom(home.rows.get(sessionKey)).toBuilder();
+    home.rows.put(sessionKey, session.setLostEpoch(7).setFenced(true).build().toByteString());
+    destination.rows.put(
+        Tables.createKey(
+            Tables.EARLIER_WATERMARKS, destination.range.start(), source.range.start()),
+        ByteString.fromHex("0a020805"));
+    home.failOver();
+    destination.failOver();
+    worker.reconnect();
+
+    assertThat(getFailureCode(fencedProducer.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
+    assertThat(cluster.openProducer("relay").getOpened().getEpoch()).isEqualTo(8);
+    commitOutputs("new", 2);
+    assertThat(drainOutputs()).containsExactly("new0", "new1");
+  }
+
+  @Test
+  void outputsThatSeveralLeadersWroteBeforeTheFirstTransferStopTheShard() {
+    saveCopy(source);
+    commitOutputs("lost", 2);
     drainOutputs();
     restoreCopy(source);
     destination.setReachable(false);
@@ -68,13 +154,13 @@ class RestoredShardTest extends PreparedCommitFixture {
     }
 
     restoreDestination();
-    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
 
-    assertThat(drainOutputs()).containsExactly("new0", "new1", "new2", "new3");
+    assertStopped(source, "stored the outbox position");
+    assertThat(source.countRows(Tables.OUTBOX)).isEqualTo(4);
   }
 
   @Test
-  void forwardedSendsOfANamedProducerArrive() {
+  void forwardedSendOfANamedProducerStopsTheShard() {
     TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
     int queueId = home == destination ? TRACKING : BILLING;
     TestProducer producer = cluster.openProducer("relay");
@@ -86,13 +172,9 @@ class RestoredShardTest extends PreparedCommitFixture {
         .isEqualTo(FailureCode.SEQUENCE_GAP);
     RecordingCall send =
         cluster.openProducer("relay").send(1, createMessage(queueId, "b", "after"));
-    cluster.loop.advanceMs(RETRY_TIME_MS);
 
-    assertThat(send.getFinalResponse().hasSend()).isTrue();
-    assertThat(cluster.subscribeWorker(queueId, 1).drainMessages())
-        .containsSubsequence("before", "after")
-        .doesNotContain("gap")
-        .doesNotHaveDuplicates();
+    assertStopped(home, "stored the outbox position");
+    assertThat(send.getResponses()).noneMatch(RestoredShardTest::isSuccess);
   }
 
   @Test
@@ -109,16 +191,7 @@ class RestoredShardTest extends PreparedCommitFixture {
         .isGreaterThan(lostGrant.getLease().getFirstToken());
     assertThat(newGrant.getMessages(0).getNumber())
         .isGreaterThan(lostGrant.getMessages(0).getNumber());
-    assertThat(getFailureCode(worker.commit(lostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Neither the rows nor the clock reveal the restore",
-      withExceptions = AssertionError.class)
-  void identifiersRiseBeforeAnyEvidenceWithAWrongClock() {
-    cluster.loop.shiftWallClock(-TimeUnit.HOURS.toMillis(1));
-    identifiersRiseBeforeAnyEvidence();
+    assertLeaseStopsShard(TestWorker.createCommit(lostGrant));
   }
 
   @ParameterizedTest
@@ -134,7 +207,7 @@ class RestoredShardTest extends PreparedCommitFixture {
   }
 
   @Test
-  void forwardedSendsArrive() {
+  void forwardedSendStopsTheShard() {
     TestProducer producer = cluster.openProducer(DISPATCH);
     saveCopy(source);
     producer.send(1, createMessage(BILLING, "b", "lost"));
@@ -142,17 +215,16 @@ class RestoredShardTest extends PreparedCommitFixture {
     restoreCopy(source);
 
     RecordingCall send = cluster.openProducer(DISPATCH).send(1, createMessage(BILLING, "b", "new"));
-    cluster.loop.advanceMs(RETRY_TIME_MS);
 
-    assertThat(send.getFinalResponse().hasSend()).isTrue();
-    assertThat(drainOutputs()).containsExactly("new");
+    assertStopped(source, "stored the outbox position");
+    assertThat(send.getResponses()).noneMatch(RestoredShardTest::isSuccess);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
-  void recoveredPrepareIsDroppedDespiteALostWatermarkAndLostEpochs(int lostRecoveryCount) {
+  void recoveredPrepareStopsAtALostWatermarkOrALostEpoch(int lostRecoveryCount) {
     saveCopy(source);
-    commitOutputs("lost", 3, "");
+    commitOutputs("lost", 3);
     for (int index = 0; index < lostRecoveryCount; index++) {
       prepareAndFailOver(leaseMessage("lost prepare" + index, OUTPUT));
     }
@@ -162,37 +234,37 @@ class RestoredShardTest extends PreparedCommitFixture {
 
     RecordingCall retry = prepareAndFailOver(commit);
 
-    assertThat(retry.getFinalResponse().hasCommit()).isTrue();
-    assertThat(drainOutputs()).containsExactly(BODY);
+    assertStopped(source, lostRecoveryCount == 0 ? "stored the outbox position" : "epoch above");
+    assertThat(retry.getResponses()).noneMatch(RestoredShardTest::isSuccess);
+    assertThat(source.countRows(Tables.OUTBOX)).as("undecided prepares").isEqualTo(1);
   }
 
   @Test
-  void newOutputIsHeldAlthoughItsPositionWasReportedComplete() {
+  void noPartOfACommitIsDeliveredAtAPositionThatWasReportedComplete() {
     saveCopy(source);
-    commitOutputs("lost", 5, "");
+    commitOutputs("lost", 5);
     drainOutputs();
     restoreCopy(source);
     cluster.getShard(TRACKING).setReachable(false);
 
     worker.commit(
         leaseMessage("k", createMessage(BILLING, "b", "held"), createMessage(TRACKING, "t", "")));
-    cluster.loop.advanceMs(RETRY_TIME_MS);
 
-    assertThat(cluster.sumStatistic(BILLING, ShardQueueStats::getReadyCount)).isEqualTo(1);
+    assertStopped(source, "stored the outbox position");
     assertThat(drainOutputs()).isEmpty();
   }
 
   @Test
-  void outputThatALostCommitHoldsIsReleased() {
+  void holdOfALostCommitStopsTheShard() {
     saveCopy(source);
     worker.commit(
         leaseMessage("k", createMessage(BILLING, "b", "held"), createMessage(TRACKING, "t", "")));
     restoreCopy(source);
 
     TestWorker billingWorker = cluster.subscribeWorker(BILLING, 1);
-    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
 
-    assertThat(billingWorker.drainMessages()).containsExactly("held");
+    assertStopped(source, "waits for the outbox position");
+    assertThat(billingWorker.drainMessages()).isEmpty();
   }
 
   @ParameterizedTest
@@ -204,7 +276,7 @@ class RestoredShardTest extends PreparedCommitFixture {
     restoreCopy(source);
     failOverRepeatedly(failoverCount);
 
-    assertThat(getFailureCode(worker.commit(lostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
+    assertLeaseStopsShard(TestWorker.createCommit(lostGrant));
   }
 
   @Test
@@ -253,35 +325,23 @@ class RestoredShardTest extends PreparedCommitFixture {
   }
 
   @Test
-  void lostLeaseCommitsNothingAndEndsTheReuseOfIdentifiers() {
+  void lostLeaseCommitsNoNewMessageWithItsToken() {
     // A correct clock would prevent the reuse.
     cluster.loop.shiftWallClock(-TimeUnit.HOURS.toMillis(1));
     saveCopy(source);
-    cluster.sendMessages(DISPATCH, "k", "lost 1", "lost 2");
-    Grant firstLostGrant = worker.takeOnlyGrant();
-    worker.commit(firstLostGrant);
-    Grant lastLostGrant = worker.takeOnlyGrant();
+    Commit.Builder lostCommit = leaseMessage("k");
     restoreCopy(source);
-    cluster.sendMessages(DISPATCH, "k", "new");
-    Grant newGrant = worker.takeOnlyGrant();
-    assertThat(newGrant.getLease().getFirstToken())
-        .isEqualTo(firstLostGrant.getLease().getFirstToken());
+    assertThat(leaseMessage("k").getLease().getFirstToken())
+        .isEqualTo(lostCommit.getLease().getFirstToken());
 
-    assertThat(getFailureCode(worker.commit(firstLostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
-    assertThat(getFailureCode(worker.commit(lastLostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
+    assertLeaseStopsShard(lostCommit);
 
-    assertThat(worker.commit(newGrant).getFinalResponse().getCommit().getDuplicate()).isFalse();
-    cluster.sendMessages(DISPATCH, "k", "later");
-    Grant laterGrant = worker.takeOnlyGrant();
-    assertThat(laterGrant.getLease().getFirstToken())
-        .isGreaterThan(lastLostGrant.getLease().getFirstToken());
-    assertThat(laterGrant.getMessages(0).getNumber())
-        .isGreaterThan(lastLostGrant.getMessages(0).getNumber() + 1000);
+    assertThat(source.countRows(Tables.MESSAGE)).isEqualTo(1);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void lostEpochStaysFencedAndFencesEarlierOnes(boolean nameInCopy) {
+  void signedOpenOfALostEpochStopsTheShard(boolean nameInCopy) {
     TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
     saveCopy(home);
     TestProducer first = cluster.openProducer("relay");
@@ -292,11 +352,27 @@ class RestoredShardTest extends PreparedCommitFixture {
     restoreCopy(home);
 
     assertThat(lost.send(1, OUTPUT).getFinalResponse().hasFailure()).isTrue();
-    assertThat(first.send(1, OUTPUT).getFinalResponse().hasFailure()).isTrue();
 
-    assertThat(cluster.openProducer("relay").getOpened().getEpoch())
-        .isGreaterThan(lost.getOpened().getEpoch());
-    assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
+    assertStopped(home, "a producer has the epoch 2");
+    assertThat(getFailureCode(first.send(1, OUTPUT))).isEqualTo(FailureCode.UNAVAILABLE);
+  }
+
+  @Test
+  void signedOpenUnderAnotherRouteKeyStopsNothing() {
+    SessionOpened opened = cluster.openProducer("relay").getOpened();
+    long routeKey = opened.getSession().getRouteKey() + 1;
+    Send.Builder send =
+        Send.newBuilder()
+            .setSession(opened.getSession().toBuilder().setRouteKey(routeKey))
+            .setEpoch(opened.getEpoch())
+            .setFirstSequence(1)
+            .addMessages(OUTPUT);
+
+    RecordingCall refused =
+        cluster.submitRequest(routeKey, PackedForms.packSend(send), TestPrincipal.ADMIN);
+
+    assertThat(getFailureCode(refused)).isEqualTo(FailureCode.SESSION_EXPIRED);
+    assertThat(cluster.findShard(routeKey).service.isRolledBack()).isFalse();
   }
 
   @ParameterizedTest
@@ -360,136 +436,76 @@ class RestoredShardTest extends PreparedCommitFixture {
     assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A send without the number of its open has only the repeated epoch",
-      withExceptions = AssertionFailedError.class)
-  void lostEpochStaysFencedForASendWithoutAnOpenNumber() {
-    TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
-    saveCopy(home);
-    SessionOpened lost = cluster.openProducer("relay").getOpened();
-    restoreCopy(home);
-    cluster.openProducer("relay");
-
-    RecordingCall send =
-        cluster.submitRequest(
-            lost.getSession().getRouteKey(),
-            PackedForms.packSend(
-                Send.newBuilder()
-                    .setSession(lost.getSession().toBuilder().clearNumber())
-                    .setEpoch(lost.getEpoch())
-                    .setFirstSequence(1)
-                    .addMessages(OUTPUT)),
-            TestPrincipal.ADMIN);
-
-    assertThat(send.getFinalResponse().getFailure().getCode())
-        .as("%s", send.getFinalResponse())
-        .isEqualTo(FailureCode.FENCED_EPOCH);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The source's copy lacks the commit whose output the destination has",
-      withExceptions = AssertionFailedError.class)
-  void outputOfARepeatedCommitArrivesOnceAtANewerDestination() {
-    OutgoingMessage output = createMessage(BILLING, "b", "output");
-    worker.getSubscription().disconnect();
-    cluster.sendMessages(DISPATCH, "k", "input");
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 1", "false, 17", "true, 0", "true, 1", "true, 17"})
+  void restoredOutputArrivesOnceAtANewerDestination(boolean prepared, int lostLeaderCount) {
+    Commit.Builder commit =
+        leaseMessage("copied", createMessage(BILLING, "b", prepared ? BODY : "output"));
+    List<Call> transfers = captureTransfers();
+    worker.commit(commit);
     saveCopy(source);
-    worker.reconnect();
-    worker.commit(TestWorker.createCommit(worker.takeOnlyGrant(), output));
-
-    restoreCopy(source);
-    worker.commit(TestWorker.createCommit(worker.takeOnlyGrant(), output));
-    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-
-    assertThat(drainOutputs()).isEqualTo(List.of("output"));
-  }
-
-  @Test
-  void restoredOutboxRecordArrivesOnceAtANewerDestination() {
-    destination.setReachable(false);
-    worker.commit(leaseMessage("k", createMessage(BILLING, "b", "output")));
-    saveCopy(source);
+    List.copyOf(transfers).forEach(this::deliverCall);
     restoreDestination();
-    cluster.failOver(DISPATCH);
-    worker.reconnect();
-    worker.commit(leaseMessage("later", createMessage(BILLING, "b", "later")));
-    cluster.loop.advanceMs(RETRY_TIME_MS);
-
-    restoreCopy(source);
-    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-
-    assertThat(drainOutputs()).isEqualTo(List.of("output", "later"));
-  }
-
-  @Test
-  void restoredRecordsOfSeveralLeadersArriveOnceAtASplitDestination() {
-    destination.setReachable(false);
-    for (int index = 0; index < 3; index++) {
-      worker.commit(leaseMessage("k" + index, createMessage(BILLING, "b", "copied" + index)));
+    for (int index = 0; index < lostLeaderCount; index++) {
       cluster.failOver(DISPATCH);
       worker.reconnect();
+      commitOutputs("lost", 1);
     }
-    saveCopy(source);
-    restoreDestination();
+    assertThat(drainOutputs()).hasSize(lostLeaderCount + 1);
+
+    restoreCopy(source);
+    RecordingCall retry = worker.commit(commit);
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-    commitOutputs("lost", 2, "");
-    assertThat(drainOutputs()).hasSize(5);
-    assertThat(cluster.splitShard(createMessage(BILLING, "b", "").getRouteKey())).isTrue();
-    TestWorker billingWorker = cluster.subscribeWorker(BILLING, 1);
 
-    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-      restoreCopy(source);
-      cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-      List<String> expectedBodies = commitOutputs("new", 3, "");
-
-      assertThat(billingWorker.drainMessages()).isEqualTo(expectedBodies);
-    }
+    assertThat(drainOutputs()).isEmpty();
+    assertThat(source.service.isRolledBack()).isEqualTo(lostLeaderCount > 0);
+    assertThat(retry.getResponses().stream().anyMatch(RestoredShardTest::isSuccess))
+        .isEqualTo(lostLeaderCount == 0);
   }
 
   @Test
-  void recordThatOnlyTheSecondRestoredCopyHasArrives() {
-    commitOutputs("stored", 1, "");
+  void watermarkThatASplitDestinationHasInheritedStopsTheShard() {
     saveCopy(source);
-    destination.setReachable(false);
-    worker.addCredit(1);
-    worker.commit(leaseMessage("k", createMessage(BILLING, "b", "unstored")));
-    Map<RowKey, ByteString> laterCopy = Map.copyOf(source.rows);
+    commitOutputs("lost", 2);
+    drainOutputs();
+    assertThat(cluster.splitShard(OUTPUT.getRouteKey())).isTrue();
     restoreCopy(source);
-    restoreDestination();
-    commitOutputs("lost", 3, "");
-    assertThat(drainOutputs()).containsExactly("stored0", "lost0", "lost1", "lost2");
 
-    copy.clear();
-    copy.putAll(laterCopy);
-    restoreCopy(source);
+    worker.commit(leaseMessage("k", OUTPUT));
+
+    assertStopped(source, "stored the outbox position");
+  }
+
+  private static boolean isSuccess(Message response) {
+    return !((Response) response).hasFailure();
+  }
+
+  private void assertLeaseStopsShard(Commit.Builder commit) {
+    assertThat(getFailureCode(worker.commit(commit))).isEqualTo(FailureCode.UNAVAILABLE);
+    assertStopped(source, "fencing token " + commit.getLease().getFirstToken());
+  }
+
+  /** Asserts that {@code shard}, and no other, refuses requests because of {@code evidence}. */
+  private void assertStopped(TestShard shard, String evidence) {
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
-
-    assertThat(drainOutputs()).containsExactly("unstored");
+    RecordingCall open =
+        cluster.submitRequest(
+            shard.range.start(),
+            Request.newBuilder().setOpenSession(OpenSession.getDefaultInstance()));
+    assertThat(getFailureCode(open)).isEqualTo(FailureCode.UNAVAILABLE);
+    assertThat(open.getFinalResponse().getFailure().getDetail())
+        .contains(evidence, "tiller cluster recover");
+    assertThat(cluster.metrics.rolledBackShards.sum()).isEqualTo(1);
   }
 
-  @Test
-  void newOutputThatEqualsALostOneArrives() {
-    saveCopy(source);
-    commitOutputs("output", 1, "");
-    restoreCopy(source);
-
-    commitOutputs("output", 1, "");
-
-    assertThat(drainOutputs()).containsExactly("output0", "output0");
-  }
-
-  private List<String> commitOutputs(String prefix, int count, String suffix) {
-    List<String> bodies =
-        IntStream.range(0, count).mapToObj(index -> prefix + index + suffix).toList();
-    for (String body : bodies) {
+  private void commitOutputs(String prefix, int count) {
+    for (int index = 0; index < count; index++) {
       worker.addCredit(1);
-      RecordingCall commit = worker.commit(leaseMessage("k", createMessage(BILLING, "b", body)));
+      RecordingCall commit =
+          worker.commit(leaseMessage("k", createMessage(BILLING, "b", prefix + index)));
       cluster.loop.advanceMs(RETRY_TIME_MS);
       assertThat(commit.getFinalResponse().hasCommit()).isTrue();
     }
-    return bodies;
   }
 
   /** Loses the transfer of a prepared commit with its leader, and returns the commit's retry. */

@@ -3,7 +3,6 @@ package dev.tiller.queue;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.queue.rows.EarlierWatermarksRow;
 import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.mutation.RowKeys;
@@ -19,11 +18,10 @@ class SplitSizeTest {
   private final TestShard parent = cluster.getShard(BILLING);
 
   @ParameterizedTest
-  @CsvSource({"65535, 0, 0", "7000, 16, 0", "300, 16, 64"})
-  void estimateCoversWatermarksThatExceedAnEntry(
-      int sourceCount, int earlierIssuerCount, int skippedQueueCount) {
+  @CsvSource({"65535, 0", "5100, 64"})
+  void estimateCoversWatermarksThatExceedAnEntry(int sourceCount, int skippedQueueCount) {
     parent.stopLeader();
-    storeWatermarks(sourceCount, earlierIssuerCount, skippedQueueCount);
+    storeWatermarks(sourceCount, skippedQueueCount);
     parent.startLeader();
     cluster.loop.advanceMs(1000);
     long estimatedBytes = parent.service.estimateBytesPerChild();
@@ -39,25 +37,16 @@ class SplitSizeTest {
     assertThat(estimatedBytes).isBetween(childBytes, 3 * childBytes);
   }
 
-  private void storeWatermarks(int sourceCount, int earlierIssuerCount, int skippedQueueCount) {
+  private void storeWatermarks(int sourceCount, int skippedQueueCount) {
     WatermarkRow.Builder watermark = WatermarkRow.newBuilder().setPosition(1 << 30).setIssuerId(1);
     for (int queueId = 1; queueId <= skippedQueueCount; queueId++) {
       watermark.putPositionsByQueue(queueId, 1 << 29);
-    }
-    EarlierWatermarksRow.Builder earlier = EarlierWatermarksRow.newBuilder();
-    for (int index = 0; index < earlierIssuerCount; index++) {
-      earlier.addWatermarks(watermark.clone().setIssuerId(2L + index));
     }
     watermark.setCompletedBelow(1 << 30).setMinEpoch(1);
     for (long sourceKey = 1; sourceKey <= sourceCount; sourceKey++) {
       parent.rows.put(
           Tables.createKey(Tables.WATERMARK, parent.range.start(), sourceKey),
           watermark.build().toByteString());
-      if (earlierIssuerCount > 0) {
-        parent.rows.put(
-            Tables.createKey(Tables.EARLIER_WATERMARKS, parent.range.start(), sourceKey),
-            earlier.build().toByteString());
-      }
     }
   }
 }

@@ -40,6 +40,7 @@ final class TestShard {
     store = new InMemoryRowStore(loop, rows);
     service = new QueueService(new ShardContext(shardId, range, store, loop), dependencies);
     store.setBeforeSeal(service::beforeSeal);
+    store.setOnStepDown(this::failOver);
     store.setOnBatchCommitted(service::onBatchCommitted);
   }
 

@@ -12,9 +12,8 @@ import java.util.TreeMap;
  * replica ID, also for former members, whose processes can be added again.
  */
 public final class Barriers {
-  // These bound the size of a barrier entry.
+  // Bounds the size of a barrier entry.
   private static final int MAX_PREDECESSOR_COUNT = 32;
-  private static final int MAX_EVICTED_VOUCH_COUNT = 32;
 
   private final Map<Integer, Barrier> baseBarriers = new TreeMap<>();
   private final List<Barrier> loggedBarriers = new ArrayList<>();
@@ -49,10 +48,7 @@ public final class Barriers {
       Barrier expected =
           Objects.requireNonNullElse(
               unmatched.remove(barrier.getReplicaId()), Barrier.getDefaultInstance());
-      if (!canContinueState(barrier, earlier, expected)
-          || listHistory(barrier).stream()
-              .flatMap(entry -> entry.getEvictedVouchesList().stream())
-              .anyMatch(vouched -> !canShareLog(vouched, earlier, expected))) {
+      if (!canContinueState(barrier, earlier, expected)) {
         return true;
       }
     }
@@ -65,35 +61,6 @@ public final class Barriers {
   static List<Barrier> listPredecessorsOfNext(Barrier last) {
     List<Barrier> history = listHistory(last);
     return history.subList(Math.max(0, history.size() - MAX_PREDECESSOR_COUNT), history.size());
-  }
-
-  /** Returns the evicted vouches of the entry after {@code last}. The limit keeps the oldest. */
-  static List<Barrier> listEvictedVouchesOfNext(Barrier last) {
-    if (last.getPredecessorsCount() < MAX_PREDECESSOR_COUNT) {
-      return List.of();
-    }
-    Barrier evicted = last.getPredecessors(0);
-    List<Barrier> vouches = new ArrayList<>(evicted.getEvictedVouchesList());
-    if (evicted.getVouched() && vouches.size() < MAX_EVICTED_VOUCH_COUNT) {
-      vouches.add(evicted.toBuilder().clearEvictedVouches().build());
-    }
-    return vouches;
-  }
-
-  /** Like {@link #canContinueState} for an {@code entry} that need not be the last of its log. */
-  private static boolean canShareLog(Barrier entry, SnapshotMetadata state, Barrier expected) {
-    if (entry.getIndex() > state.getIndex()) {
-      return canContinueState(entry, state, expected);
-    }
-    for (Barrier barrier : listHistory(expected)) {
-      if (barrier.getIndex() == entry.getIndex()) {
-        return barrier.getProcessId() == entry.getProcessId();
-      }
-      if (barrier.getIndex() > entry.getIndex()) {
-        return barrier.getPreviousIndex() >= entry.getIndex();
-      }
-    }
-    return false;
   }
 
   /**

@@ -127,14 +127,12 @@ final class RaftLog {
         Barrier.newBuilder()
             .setReplicaId(replicaId)
             .setProcessId(claim.processId())
-            .setVouched(claim.isVouched())
             .setIndex(entry.index())
             .setTerm(entry.term())
             .setPreviousIndex(last.getIndex())
             .setPreviousTerm(last.getTerm())
             .setTermStartIndex(termStartIndex)
             .addAllPredecessors(Barriers.listPredecessorsOfNext(last))
-            .addAllEvictedVouches(Barriers.listEvictedVouchesOfNext(last))
             .build());
   }
 

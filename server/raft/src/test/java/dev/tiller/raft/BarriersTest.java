@@ -6,8 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class BarriersTest {
   private static final Barrier NO_BARRIER = Barrier.getDefaultInstance();
@@ -51,28 +49,6 @@ class BarriersTest {
     assertThat(Barriers.areConflicting(createState(10), later)).isTrue();
   }
 
-  @Test
-  void firstVouchShowsAConflictAfterAnyNumberOfLaterOnes() {
-    Barrier first = createBarrier(NO_BARRIER, 5);
-    SnapshotMetadata later = createState(5000, appendBarriers(first, 5000));
-
-    assertThat(Barriers.areConflicting(createState(5, first), later)).isFalse();
-    assertThat(Barriers.areConflicting(createState(6, first), later)).isTrue();
-    assertThat(Barriers.areConflicting(createState(7, createBarrier(first, 7)), later)).isTrue();
-    assertThat(later.getSerializedSize()).isLessThan(40_000);
-  }
-
-  @Test
-  void evictedVouchesConflictWithNoStateOfTheirOwnLog() {
-    SnapshotMetadata later = createState(200, appendBarriers(createBarrier(NO_BARRIER, 5), 200));
-    Barrier last = NO_BARRIER;
-    for (long index = 5; index <= 200; index++) {
-      last = createBarrier(last, index);
-
-      assertThat(Barriers.areConflicting(createState(index, last), later)).isFalse();
-    }
-  }
-
   /** Earlier builds report a conflict for any other difference. */
   @Test
   void predecessorLacksOnlyItsOwnPredecessors() {
@@ -80,17 +56,6 @@ class BarriersTest {
 
     assertThat(createBarrier(previous, 101).getPredecessorsList())
         .endsWith(previous.toBuilder().clearPredecessors().build());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The lists of evicted vouches were full before the restore",
-      withExceptions = AssertionFailedError.class)
-  void evictedVouchShowsAConflictAfterMoreEarlierVouchesThanTheLimit() {
-    Barrier copied = appendBarriers(createBarrier(NO_BARRIER, 5), 1100);
-    SnapshotMetadata later = createState(1140, appendBarriers(copied, 1140));
-
-    assertThat(Barriers.areConflicting(createState(1101, copied), later)).isTrue();
   }
 
   private static Barrier appendBarriers(Barrier previous, long lastIndex) {
@@ -110,8 +75,6 @@ class BarriersTest {
         .setTermStartIndex(2)
         .setPreviousIndex(previous.getIndex())
         .addAllPredecessors(Barriers.listPredecessorsOfNext(previous))
-        .setVouched(true)
-        .addAllEvictedVouches(Barriers.listEvictedVouchesOfNext(previous))
         .build();
   }
 

@@ -275,6 +275,10 @@ final class LeaderRowStore extends AbstractRowStore {
     return service.getOperationCount();
   }
 
+  boolean isRolledBack() {
+    return service.isRolledBack();
+  }
+
   boolean isRefusingCommits() {
     return service.isRefusingCommits();
   }
@@ -329,12 +333,12 @@ final class LeaderRowStore extends AbstractRowStore {
       SealedBatch batch = sealedBatches.removeFirst();
       int sizeBytes = batch.payload().getLength();
       if (sizeBytes > MAX_ENTRY_BYTES) {
-        abandonTerm(
+        stepDown(
             "an entry of %d bytes exceeds the limit of %d".formatted(sizeBytes, MAX_ENTRY_BYTES));
         return;
       }
       if (batch.precondition().isCompletedExceptionally()) {
-        abandonTerm(batch.precondition().handle((result, failure) -> failure.toString()).join());
+        stepDown(batch.precondition().handle((result, failure) -> failure.toString()).join());
         return;
       }
       sealedBytes -= sizeBytes;
@@ -420,8 +424,8 @@ final class LeaderRowStore extends AbstractRowStore {
     failSplit();
   }
 
-  /** Discards the unproposed batches, as a crash before their flush would. */
-  private void abandonTerm(String reason) {
+  @Override
+  public void stepDown(String reason) {
     LOG.error("The leader of shard {} steps down: {}", replica.shard.shardId, reason);
     isWritable = false;
     sealedBatches.clear();

@@ -85,6 +85,10 @@ final class ReplicaStatuses {
   }
 
   private static Stall findStall(Replica leader) {
+    LeaderRowStore session = leader.getSession();
+    if (session != null && session.isRolledBack()) {
+      return Stall.ROLLED_BACK;
+    }
     WaitSampler waits = leader.shard.loop.waits;
     if (waits.getRecentWaitMs(Wait.Stage.READ, WaitSampler.NO_SHARD) >= MIN_STALL_MS) {
       return Stall.READ;
@@ -100,7 +104,6 @@ final class ReplicaStatuses {
     if (leader.membershipDriver.isCommitStalled()) {
       return Stall.COMMIT;
     }
-    LeaderRowStore session = leader.getSession();
     if (session != null && session.isRefusingCommits()) {
       return Stall.OUTPUT_SPACE;
     }

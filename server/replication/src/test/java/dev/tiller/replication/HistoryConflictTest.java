@@ -64,12 +64,8 @@ class HistoryConflictTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 32, 34, 70})
+  @ValueSource(ints = {1, 2, 32})
   void conflictIsReportedAfterTheRestoredBrokersRestartAgain(int restartCount) {
-    assertConflictIsReported(restartCount);
-  }
-
-  private void assertConflictIsReported(int restartCount) {
     loseCommittedEntries(restored, 200);
     for (int index = 0; index < restartCount; index++) {
       cluster.awaitCheckpoints();

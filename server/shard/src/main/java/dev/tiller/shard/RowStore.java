@@ -119,6 +119,9 @@ public interface RowStore {
    */
   default void addPrecondition(CompletableFuture<?> precondition) {}
 
+  /** Discards the batches that are not yet replicated, and ends this period of leadership. */
+  void stepDown(String reason);
+
   /** Returns the number of the open batch. Numbers start at 1 and increase. */
   long getOpenBatch();
 

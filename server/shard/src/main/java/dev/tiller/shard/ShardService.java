@@ -31,6 +31,11 @@ public interface ShardService {
     return 0;
   }
 
+  /** Returns whether the shard has stopped because it has evidence that it lost committed data. */
+  default boolean isRolledBack() {
+    return false;
+  }
+
   /** Returns whether commits keep being refused or delayed by a full or unavailable shard. */
   default boolean isRefusingCommits() {
     return false;

@@ -44,6 +44,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private final List<Runnable> pausedReads = new ArrayList<>();
   private Batch openBatch = new Batch();
   private Runnable beforeSeal = () -> {};
+  private Runnable onStepDown = this::stop;
   private LongConsumer onBatchCommitted = batch -> {};
   private long committedBatch;
   private long maxBatchBytes = Long.MAX_VALUE;
@@ -75,6 +76,11 @@ public final class InMemoryRowStore extends AbstractRowStore {
   /** Sets the service's {@code onBatchCommitted} method. */
   public void setOnBatchCommitted(LongConsumer onBatchCommitted) {
     this.onBatchCommitted = onBatchCommitted;
+  }
+
+  /** Replaces {@link #stop} as the action that follows {@link #stepDown}. */
+  public void setOnStepDown(Runnable onStepDown) {
+    this.onStepDown = onStepDown;
   }
 
   /** Chooses whether point reads complete inline or, by default, in a later task. */
@@ -151,6 +157,11 @@ public final class InMemoryRowStore extends AbstractRowStore {
   @Override
   public void afterCommit(Runnable action) {
     useOpenBatch().actions().add(action);
+  }
+
+  @Override
+  public void stepDown(String reason) {
+    runLater(onStepDown);
   }
 
   @Override

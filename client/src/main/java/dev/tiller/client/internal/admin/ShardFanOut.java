@@ -3,13 +3,11 @@ package dev.tiller.client.internal.admin;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.routing.RoutingTable;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.AdminCursor;
-import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
@@ -25,7 +23,6 @@ final class ShardFanOut {
   private record Range(long startKey, long endKey) {}
 
   private final RoutingTable table;
-  private final int routingResetCount;
   private final ClientCall<?> operation;
   private final ShardAdminRequest request;
   private final Consumer<ShardAdminResponse> visitor;
@@ -43,7 +40,6 @@ final class ShardFanOut {
       Consumer<ShardAdminResponse> visitor,
       Runnable onFinished) {
     this.table = table;
-    routingResetCount = table.getResetCount();
     this.operation = operation;
     this.request = request.build();
     this.visitor = visitor;
@@ -93,15 +89,6 @@ final class ShardFanOut {
         range.startKey(),
         Request.newBuilder().setShardAdmin(shardRequest),
         (response, earlierOutcomeUnknown) -> {
-          if (table.getResetCount() != routingResetCount) {
-            // Two of the ranges may now share a shard, which would be counted twice.
-            callback.onOutcome(
-                Failures.createResponse(
-                        FailureCode.UNAVAILABLE, "a restore has changed the ranges of the shards")
-                    .build(),
-                earlierOutcomeUnknown);
-            return;
-          }
           boolean skipped =
               response.hasFailure()
                   && answered

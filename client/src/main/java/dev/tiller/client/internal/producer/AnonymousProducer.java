@@ -9,16 +9,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A producer with one session on each shard that it sends to, so that nothing is forwarded. */
 public final class AnonymousProducer extends AbstractProducer {
-  /** A session and the widest range that its shard has had since the session was created. */
+  /** A session and the range of its shard when the session was created. */
   private record Assignment(SendSession session, long startKey, long endKey) {
     boolean containsKey(long routeKey) {
       return startKey <= routeKey && routeKey < endKey;
@@ -27,7 +24,7 @@ public final class AnonymousProducer extends AbstractProducer {
 
   private static final int MIN_TRIM_SIZE = 1024;
 
-  private final NavigableMap<Long, Assignment> assignmentsByStartKey = new TreeMap<>();
+  private final Map<Integer, Assignment> assignmentsByShardId = new HashMap<>(4);
 
   /** The ID with which each queue's unresolved sends chose their sessions. */
   private final Map<String, Integer> routedQueueIds = new HashMap<>(4);
@@ -45,22 +42,13 @@ public final class AnonymousProducer extends AbstractProducer {
     if (shard == null || !tryRecordQueueId(send.staged.queue(), send.getQueueId())) {
       return null;
     }
-    Long startKey = assignmentsByStartKey.floorKey(send.message.routeKey());
-    if (startKey == null || startKey < shard.getStartKey()) {
-      return createSession(shard);
-    }
-    // If a restore has undone a split, the shard has grown, and its keys keep their sessions.
-    Assignment assignment = Objects.requireNonNull(assignmentsByStartKey.get(startKey));
-    if (assignment.endKey() < shard.getEndKey()) {
-      assignmentsByStartKey.put(
-          startKey, new Assignment(assignment.session(), startKey, shard.getEndKey()));
-    }
-    return assignment.session();
+    Assignment assignment = assignmentsByShardId.get(shard.getShardId());
+    return assignment != null ? assignment.session() : createSession(shard);
   }
 
   @Override
   Collection<SendSession> getSessions() {
-    return assignmentsByStartKey.values().stream().map(Assignment::session).toList();
+    return assignmentsByShardId.values().stream().map(Assignment::session).toList();
   }
 
   @Override
@@ -105,11 +93,11 @@ public final class AnonymousProducer extends AbstractProducer {
     SendSession session = new SendSession(context, tracker, startKey);
     Assignment assignment = new Assignment(session, startKey, shard.getEndKey());
     List<SendSession> predecessors =
-        assignmentsByStartKey.values().stream()
+        assignmentsByShardId.values().stream()
             .filter(earlier -> earlier.containsKey(startKey))
             .map(Assignment::session)
             .toList();
-    assignmentsByStartKey.put(startKey, assignment);
+    assignmentsByShardId.put(shard.getShardId(), assignment);
     if (predecessors.stream().anyMatch(SendSession::hasReroutedSends)) {
       predecessors.forEach(predecessor -> session.addBarrier(predecessor, send -> true));
       return session;

@@ -4,7 +4,6 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.QueueDirectory;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,36 +19,6 @@ final class SendRerouter {
   private SendRerouter() {}
 
   /**
-   * Tells {@code callback} whether the controller has confirmed that an ID of {@code batch} is
-   * outdated.
-   */
-  static void checkQueueIds(ClientContext context, SendBatch batch, Consumer<Boolean> callback) {
-    context
-        .getQueues()
-        .verifyNames(
-            listQueueNames(batch),
-            lookups -> {
-              boolean isOutdated =
-                  QueueDirectory.findVerificationFailure(lookups.values()) == null
-                      && batch.sends.stream()
-                          .anyMatch(send -> send.getQueueId() != getVerifiedId(lookups, send));
-              if (isOutdated) {
-                // The cache prefers the higher ID, which a restore can have lost.
-                lookups.keySet().forEach(context.getQueues()::invalidateName);
-              }
-              callback.accept(isOutdated);
-            });
-  }
-
-  private static Set<String> listQueueNames(SendBatch batch) {
-    return batch.sends.stream().map(send -> send.staged.queue()).collect(Collectors.toSet());
-  }
-
-  private static int getVerifiedId(Map<String, QueueDirectory.Lookup> lookups, PendingSend send) {
-    return Objects.requireNonNull(lookups.get(send.staged.queue())).getQueueId();
-  }
-
-  /**
    * Updates the {@code sessionSends} that share a queue with {@code refusedBatch}. Then {@code
    * onFinished} receives null, or the failure of a lookup.
    */
@@ -58,7 +27,8 @@ final class SendRerouter {
       SendBatch refusedBatch,
       Stream<PendingSend> sessionSends,
       Consumer<@Nullable TillerException> onFinished) {
-    Set<String> names = listQueueNames(refusedBatch);
+    Set<String> names =
+        refusedBatch.sends.stream().map(send -> send.staged.queue()).collect(Collectors.toSet());
     // The lookups say nothing about the queue of a send that is made after they have started.
     List<PendingSend> sends =
         sessionSends.filter(send -> names.contains(send.staged.queue())).toList();
@@ -70,7 +40,8 @@ final class SendRerouter {
               TillerException failure = QueueDirectory.findVerificationFailure(lookups.values());
               if (failure == null) {
                 for (PendingSend send : sends) {
-                  int queueId = getVerifiedId(lookups, send);
+                  int queueId =
+                      Objects.requireNonNull(lookups.get(send.staged.queue())).getQueueId();
                   send.queueVerified = true;
                   if (queueId != send.getQueueId()) {
                     send.setQueueId(queueId, context.getRandom());

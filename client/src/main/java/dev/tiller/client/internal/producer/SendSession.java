@@ -4,7 +4,6 @@ import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
@@ -326,13 +325,6 @@ final class SendSession {
     Failure failure = Objects.requireNonNull(oldest.failure);
     FailureCode code = failure.getCode();
     boolean gap = code == FailureCode.SEQUENCE_GAP;
-    if (code == FailureCode.STALE_METADATA
-        && failureCount >= QueueDirectory.LOST_ID_FAILURE_COUNT
-        && !oldest.sends.stream().allMatch(send -> send.queueVerified)) {
-      SendRerouter.checkQueueIds(
-          context, oldest, outdated -> onQueueIdsChecked(current, oldest, failure, outdated));
-      return;
-    }
     if (Failures.isRetriable(code) || (gap && !oldest.attemptedFirst)) {
       dissolveRefusedBatches();
       startBackoff(failure);
@@ -355,20 +347,6 @@ final class SendSession {
       SendRerouter.rerouteSends(context, oldest, streamSends(), this::onSendsRerouted);
     } else {
       refuseOldestBatch(failure);
-    }
-  }
-
-  private void onQueueIdsChecked(
-      SessionOpened current, SendBatch batch, Failure failure, boolean outdated) {
-    if (outdated && !closed) {
-      batch.failure =
-          Failures.create(
-              FailureCode.QUEUE_NOT_FOUND, "the controller has no queue with the cached ID");
-      recoverFromFailure(current);
-      scheduleTransmit();
-    } else {
-      dissolveRefusedBatches();
-      startBackoff(failure);
     }
   }
 

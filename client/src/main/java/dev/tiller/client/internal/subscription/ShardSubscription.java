@@ -367,7 +367,7 @@ final class ShardSubscription implements ResponseHandler {
           || (owner.isStopped() && failureCount > FAST_REVOCATION_RETRY_COUNT)) {
         delayMs = context.getTuning().errorRetryMs();
       }
-      owner.onSubscriptionFailed(failure, queueIds, failureCount);
+      owner.onSubscriptionFailed(failure, queueIds);
     }
     context.getLoop().schedule(delayMs, this::subscribe);
   }

@@ -59,7 +59,6 @@ public final class SubscriptionSet {
   private int shardCount;
   private int creditedShardCount;
   private int routingFailureCount;
-  private int routingResetCount;
   private @Nullable Failure lastFailure;
 
   /** Every resolved queue has a subscription on each of its shards. */
@@ -351,11 +350,9 @@ public final class SubscriptionSet {
     scheduleAllocation();
   }
 
-  void onSubscriptionFailed(Failure failure, List<Integer> queueIds, int failureCount) {
+  void onSubscriptionFailed(Failure failure, List<Integer> queueIds) {
     lastFailure = failure;
-    if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND
-        || (failure.getCode() == FailureCode.STALE_METADATA
-            && failureCount % QueueDirectory.LOST_ID_FAILURE_COUNT == 0)) {
+    if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
       queueIds.forEach(queueId -> resolveQueue(getQueueName(queueId), true));
     } else if (!Failures.isRetriable(failure.getCode())) {
       TillerException error = Errors.toReadException(failure);
@@ -458,7 +455,6 @@ public final class SubscriptionSet {
   }
 
   private void updateSubscriptions() {
-    dropSubscriptionsIfRoutingWasReset();
     Map<Integer, List<Integer>> queueIdsByShardId = groupQueuesByShard();
     assigned = queueIdsByShardId != null;
     if (queueIdsByShardId == null) {
@@ -497,15 +493,6 @@ public final class SubscriptionSet {
     agesMs.values().removeIf(ageMs -> CreditAllocator.isMuchOlder(maxAgeMs, ageMs));
     entries.sort(Comparator.comparing(entry -> !agesMs.containsKey(entry.getKey())));
     return agesMs.size();
-  }
-
-  private void dropSubscriptionsIfRoutingWasReset() {
-    int resetCount = context.getRouter().getTable().getResetCount();
-    if (routingResetCount != resetCount) {
-      routingResetCount = resetCount;
-      unsubscribeShards();
-      subscriptionsByShardId.clear();
-    }
   }
 
   /** Creates missing subscriptions. Returns null if the location of a shard is not known. */

@@ -7,15 +7,12 @@ import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.subscription.CreditAccount;
-import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.routing.RetryingRequest;
-import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Wait;
@@ -23,9 +20,7 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,13 +177,20 @@ final class RunCommitter {
 
   private void sendCommit(CommitView commit, long startMs, Runnable onResult) {
     context.getRouter().recordWait(Wait.Stage.COMMIT_WINDOW, lease.routeKey(), startMs);
+    long requestMs = context.getMonotonicMs();
     context
         .getRouter()
         .callKey(
             lease.routeKey(),
             commit,
             context.getSettings().sendTimeoutMs(),
-            new CommitCallback(commit, onResult));
+            (response, earlierOutcomeUnknown) -> {
+              if (!response.hasFailure()) {
+                origin.recordAnsweredRequest(requestMs);
+              }
+              onResult.run();
+              onCommitOutcome(response, earlierOutcomeUnknown);
+            });
   }
 
   private void startResolving() {
@@ -221,10 +223,6 @@ final class RunCommitter {
         && verifiedEndIndex < endIndex) {
       verifyOutputQueues(endIndex);
     } else if (response.hasFailure()) {
-      if (response.getFailure().getCode() == FailureCode.UNAVAILABLE) {
-        // The retries may have timed out because a restore has lost a cached ID.
-        listOutputQueues(endIndex).forEach(context.getQueues()::invalidateName);
-      }
       onFailure(endIndex, Errors.toLeaseException(response.getFailure(), earlierOutcomeUnknown));
     } else {
       committedCount = endIndex;
@@ -234,16 +232,11 @@ final class RunCommitter {
     idleListener.run();
   }
 
-  private Set<String> listOutputQueues(int endIndex) {
+  private void verifyOutputQueues(int endIndex) {
     Set<String> names = new HashSet<>();
     for (int index = committedCount; index < endIndex; index++) {
       execution.getTransaction(index).getOutputs().forEach(output -> names.add(output.queue()));
     }
-    return names;
-  }
-
-  private void verifyOutputQueues(int endIndex) {
-    Set<String> names = listOutputQueues(endIndex);
     verifiedEndIndex = endIndex;
     startResolving();
     context
@@ -284,66 +277,6 @@ final class RunCommitter {
   private void reportOutcomes(int endIndex, @Nullable TillerException outcome) {
     while (reportedCount < endIndex) {
       listeners.reportOutcome(execution.getTransaction(reportedCount++), outcome);
-    }
-  }
-
-  /** Ends a commit early if a restore has lost the cached ID of an output's queue. */
-  private final class CommitCallback implements RetryingRequest.Callback {
-    private final long requestMs = context.getMonotonicMs();
-    private final CommitView commit;
-    private final Runnable onResult;
-    private boolean hasOutdatedQueueId;
-    private boolean outcomeUnknown;
-
-    CommitCallback(CommitView commit, Runnable onResult) {
-      this.commit = commit;
-      this.onResult = onResult;
-    }
-
-    @Override
-    public void onAttemptFailed(Failure attemptFailure, int failureCount) {
-      outcomeUnknown |= attemptFailure.getCode() == FailureCode.OUTCOME_UNKNOWN;
-      if (attemptFailure.getCode() == FailureCode.STALE_METADATA
-          && failureCount % QueueDirectory.LOST_ID_FAILURE_COUNT == 0
-          && inFlightEndIndex > 0
-          && !commit.outputs().isEmpty()) {
-        context.getQueues().verifyNames(listOutputQueues(inFlightEndIndex), this::checkQueueIds);
-      }
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      // Only a retry can tell whether an unanswered attempt has committed.
-      return hasOutdatedQueueId && !outcomeUnknown;
-    }
-
-    @Override
-    public void onOutcome(Response response, boolean earlierOutcomeUnknown) {
-      if (!response.hasFailure()) {
-        origin.recordAnsweredRequest(requestMs);
-      }
-      onResult.run();
-      onCommitOutcome(
-          hasOutdatedQueueId && response.getFailure().getCode() == FailureCode.UNAVAILABLE
-              ? Failures.createResponse(
-                      FailureCode.QUEUE_NOT_FOUND, "the controller has no queue with the cached ID")
-                  .build()
-              : response,
-          earlierOutcomeUnknown);
-    }
-
-    private void checkQueueIds(Map<String, QueueDirectory.Lookup> lookups) {
-      Set<Integer> queueIds =
-          lookups.values().stream()
-              .map(QueueDirectory.Lookup::getQueueId)
-              .collect(Collectors.toSet());
-      if (QueueDirectory.findVerificationFailure(lookups.values()) == null
-          && commit.outputs().stream()
-              .anyMatch(output -> !queueIds.contains(RouteKeys.getQueueId(output.routeKey())))) {
-        hasOutdatedQueueId = true;
-        // The cache prefers the higher ID, which a restore can have lost.
-        lookups.keySet().forEach(context.getQueues()::invalidateName);
-      }
     }
   }
 }

@@ -35,9 +35,6 @@ public final class RetryingRequest implements ResponseHandler {
       return true;
     }
 
-    /** Receives each retriable failure, and the number of them so far. */
-    default void onAttemptFailed(Failure failure, int failureCount) {}
-
     /** Returns whether nobody needs the outcome any more, so that no failed attempt is repeated. */
     default boolean isAbandoned() {
       return false;
@@ -118,7 +115,6 @@ public final class RetryingRequest implements ResponseHandler {
     }
     lastFailure = response.getFailure();
     outcomeUnknown |= lastFailure.getCode() == FailureCode.OUTCOME_UNKNOWN;
-    callback.onAttemptFailed(lastFailure, failureCount + 1);
     if (pool.isClosed()) {
       abandonRequest("the client was closed");
     } else if (callback.isAbandoned()) {

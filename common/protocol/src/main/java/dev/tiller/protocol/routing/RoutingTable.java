@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brokers and shard ranges, merged from views of any age. Merging needs no versions, because a
- * shard keeps its start key for ever and its end key only decreases. {@link LostSplitDetector}
- * handles the exception, a restore. Owned by one loop.
+ * shard keeps its start key for ever and its end key only decreases. Owned by one loop.
  */
 public final class RoutingTable {
   /** The objects and index entries of one shard or broker. */
@@ -25,7 +24,6 @@ public final class RoutingTable {
   private final Map<Integer, ShardLocation> shardsById = new HashMap<>();
   private ShardLocation[] sortedShards = {};
   private long[] startKeys = {};
-  private int resetCount;
 
   /** Estimates the table's heap. Another thread may call it, and then gets an earlier value. */
   public long estimateHeapBytes() {
@@ -57,27 +55,6 @@ public final class RoutingTable {
   /** Returns the address of each broker by its ID. */
   public Map<Integer, String> getAddresses() {
     return Collections.unmodifiableMap(addresses);
-  }
-
-  /** Returns how often a restore of the cluster has invalidated all locations and ranges. */
-  public int getResetCount() {
-    return resetCount;
-  }
-
-  /** Forgets all shards. The caller merges a view in the same task. */
-  void resetShards() {
-    resetCount++;
-    shardsById.clear();
-    sortedShards = new ShardLocation[0];
-    startKeys = new long[0];
-  }
-
-  /** Returns whether the table pairs the ID or the start key of {@code route} differently. */
-  boolean isContradictedBy(ShardRoute route) {
-    ShardLocation shard = shardsById.get(route.getShardId());
-    return shard != null
-        ? shard.getStartKey() != route.getStartKey()
-        : Arrays.binarySearch(startKeys, route.getStartKey()) >= 0;
   }
 
   @Nullable String findAddress(int brokerId) {

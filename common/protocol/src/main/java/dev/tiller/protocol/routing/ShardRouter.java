@@ -14,7 +14,6 @@ import dev.tiller.protocol.wire.GetRouting;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
-import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
@@ -44,7 +43,6 @@ public final class ShardRouter {
   private long nextRefreshMs = Long.MIN_VALUE;
   private long nextFailoverRefreshMs = Long.MIN_VALUE;
   private @Nullable Failure refreshFailure;
-  private @Nullable LostSplitDetector lostSplitDetector;
 
   /** Creates a router that first asks {@code seedAddresses}, at least one, for the routing. */
   public ShardRouter(ConnectionPool pool, List<String> seedAddresses) {
@@ -89,11 +87,6 @@ public final class ShardRouter {
   /** Undoes {@link #addRangeListener}. */
   public void removeRangeListener(Runnable listener) {
     rangeListeners.remove(listener);
-  }
-
-  /** Lets a restore of the cluster reset the table. See {@link RoutingTable#getResetCount}. */
-  public void enableLostSplitDetection() {
-    lostSplitDetector = new LostSplitDetector(this);
   }
 
   /** Merges a view of the cluster into the table. */
@@ -294,28 +287,13 @@ public final class ShardRouter {
     nextRefreshMs = loop.getMonotonicMs() + getSettings().maxRetryDelayMs();
     GetRouting.Builder request = GetRouting.newBuilder().addAllShardIds(shardIds);
     failedShardIds.clear();
-    pool.send(
-        address,
-        Request.newBuilder().setGetRouting(request),
-        response -> onRoutingResponse(address, request.getShardIdsList(), response));
+    pool.send(address, Request.newBuilder().setGetRouting(request), this::onRoutingResponse);
   }
 
-  private void onRoutingResponse(
-      String address, List<Integer> requestedShardIds, Response response) {
+  private void onRoutingResponse(Response response) {
     if (response.hasRouting()) {
       refreshFailure = null;
-      Routing view = response.getRouting();
-      if (lostSplitDetector == null) {
-        applyRouting(view);
-        return;
-      }
-      lostSplitDetector.applyView(view);
-      if (view.getPartial()
-          && view.getShardsList().stream().map(ShardRoute::getShardId).distinct().count()
-              < requestedShardIds.size()) {
-        // Only the whole view shows which shard has the range of one that the broker lacks.
-        refreshRoutingFrom(address, Set.of());
-      }
+      applyRouting(response.getRouting());
     } else if (response.getFailure().getCode() != FailureCode.OUTCOME_UNKNOWN) {
       refreshFailure = response.getFailure();
     }

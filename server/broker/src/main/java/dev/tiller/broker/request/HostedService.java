@@ -56,6 +56,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public boolean isRolledBack() {
+    return delegate.isRolledBack();
+  }
+
+  @Override
   public boolean isRefusingCommits() {
     return delegate.isRefusingCommits();
   }

@@ -50,6 +50,11 @@ final class VolatileRowStore extends AbstractRowStore {
   }
 
   @Override
+  public void stepDown(String reason) {
+    throw new IllegalStateException("the warm-up shard stepped down: " + reason);
+  }
+
+  @Override
   public void afterCommit(Runnable action) {
     openActions.add(action);
     scheduleCommit();

@@ -56,6 +56,8 @@ final class ReplicaReports {
   private static String describeStall(ReplicaStatus.Stall stall) {
     return switch (stall) {
       case NONE -> "";
+      case ROLLED_BACK ->
+          "has stopped the shard, whose disks were rolled back; run \"tiller cluster recover\"";
       case COMMIT -> "cannot commit";
       case WRITE -> "waits for a write to its disk";
       case READ -> "waits for a read from its disk";

@@ -90,15 +90,7 @@ public final class ControllerService implements ShardService {
       store.putShard(ownShard.toBuilder().setAwaitingBootstrap(false));
     }
     dispatcher =
-        new RequestDispatcher(
-            context.store(),
-            store,
-            shards,
-            loop,
-            random,
-            settings,
-            meters,
-            new QueueNumbers(ownShard.getAwaitingBootstrap(), random));
+        new RequestDispatcher(context.store(), store, shards, loop, random, settings, meters);
     waitingCalls.forEach(dispatcher::dispatchCall);
     waitingCalls.clear();
   }

@@ -5,7 +5,6 @@ import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.InitialMetadata;
-import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.protocol.Limits;
@@ -44,7 +43,6 @@ final class QueueCatalog {
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
-  private final QueueNumbers queueNumbers;
   private final MetadataBarrier barrier;
   private final WriteGuard guard;
   private final EventLoop loop;
@@ -57,14 +55,12 @@ final class QueueCatalog {
 
   QueueCatalog(
       MetadataStore store,
-      QueueNumbers queueNumbers,
       MetadataBarrier barrier,
       WriteGuard guard,
       EventLoop loop,
       ControlSettings settings) {
     this.store = store;
     this.metadata = store.getMetadata();
-    this.queueNumbers = queueNumbers;
     this.barrier = barrier;
     this.guard = guard;
     this.loop = loop;
@@ -211,11 +207,11 @@ final class QueueCatalog {
     barrier.checkNameReusable(request.getName());
     guard.checkQueueChange(request, ticket);
     guard.recordCreationOrDeletion(request.getName());
-    ClusterRecord.Builder cluster = queueNumbers.allocateNumber(metadata.getCluster());
-    configured.getQueueBuilder().setQueueId(RouteKeys.toQueueId(cluster.getLastQueueNumber()));
+    int queueNumber = metadata.getCluster().getLastQueueNumber() + 1;
+    configured.getQueueBuilder().setQueueId(RouteKeys.toQueueId(queueNumber));
     QueueRecord queue = configured.build();
     store.putQueue(queue);
-    store.putCluster(cluster);
+    store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));
     addToIndexes(queue);
     return queue;
   }

@@ -46,8 +46,7 @@ final class RequestDispatcher {
       EventLoop loop,
       RandomGenerator random,
       ControlSettings settings,
-      MeterRegistry meters,
-      QueueNumbers queueNumbers) {
+      MeterRegistry meters) {
     this.rows = rows;
     this.loop = loop;
     this.metadata = store.getMetadata();
@@ -57,7 +56,7 @@ final class RequestDispatcher {
     barrier = new MetadataBarrier(store, shards, loop, settings.brokerTimeoutMs());
     guard = new WriteGuard(metadata, new TicketIssuer<>(loop, random));
     tokens = new TokenRegistry(store, barrier, loop);
-    queues = new QueueCatalog(store, queueNumbers, barrier, guard, loop, settings);
+    queues = new QueueCatalog(store, barrier, guard, loop, settings);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer, operations, settings);

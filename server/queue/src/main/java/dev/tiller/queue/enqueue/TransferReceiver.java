@@ -112,7 +112,6 @@ public final class TransferReceiver {
       refuseEpoch(call, query.getSourceEpoch());
     } else {
       sources.fenceEarlierEpochs(source, query.getSourceEpoch());
-      sources.denyUnstoredPrepares(source, query);
       runtime.respondAfterCommit(
           call, Response.newBuilder().setTransfer(source.describeWatermark()));
     }
@@ -190,7 +189,7 @@ public final class TransferReceiver {
         IntStream.range(0, records.size())
             .filter(index -> mustWait.test(records.get(index)))
             .mapToObj(transfer.records()::get)
-            .filter(record -> !source.isStored(transfer.header().issuer(), record))
+            .filter(record -> !source.isStored(record))
             .map(record -> RouteKeys.getQueueId(record.message().routeKey()))
             .distinct()
             .toList();
@@ -241,14 +240,10 @@ public final class TransferReceiver {
     TransferHeader header = transfer.header();
     TransferResponse.Builder response = TransferResponse.newBuilder();
     long lastPosition = 0;
-    if (source.getWatermark(header.issuer()) < source.getWatermark()) {
-      holds.forgetReleases(header.sourceStartKey());
-    }
     for (int index = 0; index < records.size(); index++) {
       RecordView record = records.get(index);
       MessageView message = record.message();
-      if (record.position() > lastPosition
-          && !source.isStored(header.issuer(), transfer.records().get(index))) {
+      if (record.position() > lastPosition && !source.isStored(transfer.records().get(index))) {
         TransferRecord extras = addHold(header, record);
         growth.recordMessage(message, extras);
         runtime.flows.onRecordStored(message, response);

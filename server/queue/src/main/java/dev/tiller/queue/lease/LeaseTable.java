@@ -205,11 +205,9 @@ public final class LeaseTable {
     }
     int expectedTag = findTag(handle.firstToken());
     if (expectedTag != 0 && tag != expectedTag) {
-      metadata.getIssuers().skipLostValues(handle.firstToken());
-      return Failures.create(
-          FailureCode.LEASE_EXPIRED,
-          "shard %d was restored from a copy that precedes the lease with fencing token %d"
-              .formatted(runtime.shardId, handle.firstToken()));
+      return metadata
+          .getIssuers()
+          .reportRollback("a worker has the lease with fencing token " + handle.firstToken());
     }
 
     int queueId = RouteKeys.getQueueId(handle.routeKey());

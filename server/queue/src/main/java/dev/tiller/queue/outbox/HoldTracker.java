@@ -131,8 +131,8 @@ public final class HoldTracker {
       call.fail(runtime.createWrongShard());
     } else if (position >= outbox.getNextPosition()) {
       call.fail(FailureCode.NOT_LEADER, "a later leader assigned position " + position);
-      // If this leader can still commit, there is no later one, and the retry succeeds.
-      runtime.store.afterCommit(() -> outbox.skipLostPosition(position));
+      // If this leader can still commit, there is no later one.
+      outbox.getIssuers().reportRollback("another shard waits for the outbox position " + position);
     } else if (position >= outbox.getCompletedBelow() && outbox.isComplete(position)) {
       // Only the current leader may answer. Otherwise: (1) a deposed leader gives positions 1 and 2
       // to one group; (2) its successor starts a group at 2; (3) the deposed leader has no such
@@ -144,11 +144,6 @@ public final class HoldTracker {
           .getWaitingReplies()
           .addReply(call, requestReleases(List.of(hold)), () -> reportCompletion(call));
     }
-  }
-
-  /** Forgets the releases of a source that assigns its positions again. */
-  public void forgetReleases(long sourceStartKey) {
-    releasedHolds.removeIf(hold -> hold.sourceStartKey() == sourceStartKey);
   }
 
   private void reportCompletion(Call call) {

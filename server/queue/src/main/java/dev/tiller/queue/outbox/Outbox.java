@@ -2,7 +2,6 @@ package dev.tiller.queue.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.LongMath;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.routing.ShardLocation;
@@ -11,6 +10,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.rows.ShardRow;
@@ -51,6 +51,7 @@ public final class Outbox {
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
   private final IssuerHistory issuers;
+  private final long epoch;
   private final OutboxRows rows;
   private final TransferSender sender;
   private final PreparedOutputs prepares;
@@ -69,7 +70,6 @@ public final class Outbox {
   private List<OutboxRecord> openRecords = new ArrayList<>();
   private long recordCount;
   private long contentBytes;
-  private long epoch;
   private @Nullable OutboxRecovery recovery;
 
   /** When the oldest incomplete group became the oldest. */
@@ -85,7 +85,6 @@ public final class Outbox {
     issuers = metadata.getIssuers();
     epoch = shardRow.getEpoch() + 1;
     shardRow.setEpoch(epoch);
-    issuers.recordEpoch(epoch);
     rows = new OutboxRows(runtime.store, runtime.range.start());
     sender = new TransferSender(runtime, this);
     memory = new OutboxMemory(runtime, sender);
@@ -319,28 +318,20 @@ public final class Outbox {
     return epoch;
   }
 
-  /**
-   * Handles the failure of a request with {@code requestEpoch}. A leader that is fenced but can
-   * still commit has no successor, so the fence is from before a restore. The destination's epoch
-   * is unknown, so this one doubles until it is accepted.
-   */
-  void raiseEpochIfFenced(Failure failure, long requestEpoch) {
-    if (failure.getCode() == FailureCode.FENCED_EPOCH && requestEpoch == shardRow.getEpoch()) {
-      long newEpoch = LongMath.saturatedMultiply(2, requestEpoch);
-      shardRow.setEpoch(newEpoch);
-      issuers.reportRestore("another shard knows an epoch above " + requestEpoch);
-      runtime.store.afterCommit(() -> epoch = newEpoch);
+  /** Handles another shard's failure. A fenced leader that can still commit has no successor. */
+  void reportRollbackIfFenced(Failure failure) {
+    if (failure.getCode() == FailureCode.FENCED_EPOCH) {
+      issuers.reportRollback("another shard knows a leader with an epoch above " + epoch);
     }
+  }
+
+  void reportUnknownWatermark(TransferResponse response) {
+    issuers.reportRollback(
+        "another shard has stored the outbox position " + response.getWatermark());
   }
 
   IssuerHistory getIssuers() {
     return issuers;
-  }
-
-  /** Makes {@code position}, which a leader from before a restore assigned, a completed one. */
-  void skipLostPosition(long position) {
-    shardRow.setNextOutboxPosition(Math.max(getNextPosition(), position + 1));
-    issuers.reportRestore("another shard waits for the outbox position " + position);
   }
 
   /** Returns the first of {@code count} consecutive new positions. */

@@ -4,19 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ShardLocation;
-import dev.tiller.protocol.wire.PositionRange;
 import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
-import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.runtime.DependentTask;
-import dev.tiller.queue.runtime.IssuerHistory;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * Decides the commits that earlier leaders prepared, by asking each destination for its watermark.
@@ -66,18 +62,16 @@ final class PrepareRecovery {
             .setSourceEpoch(outbox.getEpoch())
             .setMinRouteKey(routeKeys.getMin())
             .setMaxRouteKey(routeKeys.getMax());
-    groups.stream()
-        .collect(Collectors.groupingBy(this::findIssuerId, TreeMap::new, Collectors.toList()))
-        .values()
-        .forEach(issuerGroups -> query.addPrepares(computePositionRange(issuerGroups)));
     runtime.sendTransfer(
         routeKeys.getMin(),
         TransferRequest.newBuilder().setQueryWatermark(query),
         response -> {
           if (response.hasFailure()) {
-            outbox.raiseEpochIfFenced(response.getFailure(), query.getSourceEpoch());
+            outbox.reportRollbackIfFenced(response.getFailure());
             long delayMs = runtime.router.getSettings().getRetryDelayMs(failureCount + 1);
             runtime.scheduleTask(delayMs, () -> queryDestinations(groups, failureCount + 1));
+          } else if (hasUnknownWatermark(groups, response.getTransfer())) {
+            outbox.reportUnknownWatermark(response.getTransfer());
           } else {
             for (PreparedGroup group : groups) {
               boolean stored = isStored(group, response.getTransfer());
@@ -88,66 +82,17 @@ final class PrepareRecovery {
         });
   }
 
-  private long findIssuerId(PreparedGroup group) {
-    return outbox.getIssuers().findPositionIssuer(group.position).getId();
+  /** A watermark below all prepares may have an issuer that is already forgotten. */
+  private boolean hasUnknownWatermark(List<PreparedGroup> groups, TransferResponse response) {
+    long watermark = response.getWatermark();
+    return groups.stream().anyMatch(group -> group.position <= watermark)
+        && outbox.getIssuers().isUnknownWatermark(watermark, response.getWatermarkIssuerId());
   }
 
-  /** Returns the span of the outputs of {@code groups}, which have one issuer. */
-  private PositionRange computePositionRange(List<PreparedGroup> groups) {
-    LongSummaryStatistics positions =
-        groups.stream()
-            .flatMapToLong(group -> LongStream.of(group.position, getLastPosition(group)))
-            .summaryStatistics();
-    return PositionRange.newBuilder()
-        .setIssuerId(findIssuerId(groups.get(0)))
-        .setFirstPosition(positions.getMin())
-        .setLastPosition(positions.getMax())
-        .build();
-  }
-
-  private static long getLastPosition(PreparedGroup group) {
-    return group.position + group.atomicCount - 1;
-  }
-
-  /**
-   * A watermark from before a restore covers only the positions of its own issuer. It may have
-   * passed a prepare that a lost leader dropped, or skipped or divided after a fallback.
-   */
-  private boolean isStored(PreparedGroup group, TransferResponse response) {
-    // A transfer after a restore can lower the watermark, so a stored prepare can be denied.
-    if (wasStoredByIssuer(group, response)) {
-      return true;
-    }
-    IssuerHistory issuers = outbox.getIssuers();
-    long issuerId = response.getWatermarkIssuerId();
-    if (DeniedPrepares.overlapsRange(
-        response.getDeniedPreparesList(), computePositionRange(List.of(group)))) {
-      return false;
-    }
-    if (issuers.findPositionIssuer(response.getWatermark()).getId() != issuerId
-        && findIssuerId(group) != issuerId) {
-      return false;
-    }
+  private static boolean isStored(PreparedGroup group, TransferResponse response) {
     int queueId = RouteKeys.getQueueId(group.commit.outputRouteKey());
-    return getLastPosition(group)
-        <= response.getWatermarksByQueueOrDefault(queueId, response.getWatermark());
-  }
-
-  /**
-   * Needs no denials, which may be missing: only a leader with a later epoch drops a prepare, and
-   * no transfer ends at a dropped position.
-   */
-  private boolean wasStoredByIssuer(PreparedGroup group, TransferResponse response) {
-    Issuer issuer = outbox.getIssuers().findPositionIssuer(group.position);
-    long lastPosition = getLastPosition(group);
-    return response.getEarlierWatermarksList().stream()
-        // All leaders of earlier data formats share the ID 0.
-        .filter(earlier -> earlier.getIssuerId() == issuer.getId() && issuer.getId() != 0)
-        .anyMatch(
-            earlier ->
-                earlier.getLastPosition() == lastPosition
-                    || (earlier.getEpoch() == issuer.getEpoch()
-                        && earlier.getPosition() >= lastPosition));
+    long lastPosition = group.position + group.atomicCount - 1;
+    return lastPosition <= response.getWatermarksByQueueOrDefault(queueId, response.getWatermark());
   }
 
   private void decideGroup(PreparedGroup group, boolean committed) {

@@ -56,9 +56,6 @@ final class TransferStream {
   /** Later records have another issuer than the sent ones, and wait until those are stored. */
   private long issuerEndPosition;
 
-  /** The issuer of the destination's watermark, if a restore has removed it from this shard. */
-  private OptionalLong lostIssuerId = OptionalLong.empty();
-
   /** The last issuer of the destination's watermark that was later than a transfer's issuer. */
   private OptionalLong successorId = OptionalLong.empty();
 
@@ -266,10 +263,7 @@ final class TransferStream {
             outbox.getCompletedBelow(),
             hasSends,
             new PositionIssuer(
-                issuer.getId(),
-                issuer.getFirstValue(),
-                lostIssuerId.orElse(issuer.getId()),
-                successorId.orElse(issuer.getId())),
+                issuer.getId(), issuer.getFirstValue(), successorId.orElse(issuer.getId())),
             deferredRecords.getSkippedQueueIds());
     EncodedTransfer transfer = new EncodedTransfer(header, contents);
     setPositions(records, transfer);
@@ -283,13 +277,10 @@ final class TransferStream {
             return;
           }
           if (response.hasFailure()) {
-            outbox.raiseEpochIfFenced(response.getFailure(), header.sourceEpoch());
+            outbox.reportRollbackIfFenced(response.getFailure());
             onTransferFailed();
-          } else if (hasLostWatermark(response.getTransfer())) {
-            onWatermarkLost(response.getTransfer());
           } else if (response.getTransfer().getBelowWatermark()) {
-            successorId = OptionalLong.of(response.getTransfer().getWatermarkIssuerId());
-            onTransferFailed();
+            onTransferBelowWatermark(response.getTransfer());
           } else if (response.getTransfer().getDeferred()) {
             onTransferDeferred(response.getTransfer());
           } else {
@@ -319,9 +310,7 @@ final class TransferStream {
   private void onTransferDeferred(TransferResponse response) {
     List<Integer> queueIds = response.getOutOfSpaceQueueIdsList();
     outbox.onDestinationOutOfSpace();
-    // A skipped queue would keep a watermark from before the restore, which may cover its records.
-    if (lostIssuerId.isPresent()
-        || !deferredRecords.addQueues(queueIds, response.getMaxSkippedQueues(), lastPosition)) {
+    if (!deferredRecords.addQueues(queueIds, response.getMaxSkippedQueues(), lastPosition)) {
       blockingQueueId = queueIds.get(0);
       onTransferFailed();
       return;
@@ -349,28 +338,18 @@ final class TransferStream {
         });
   }
 
-  /** Returns whether no later leader of this history assigned the watermark. */
-  private boolean hasLostWatermark(TransferResponse response) {
-    return response.getBelowWatermark()
-        && outbox.getIssuers().findPositionIssuer(response.getWatermark()).getId()
-            != response.getWatermarkIssuerId();
-  }
-
-  /** A deposed leader does not know its successors either, but it cannot commit. */
-  private void onWatermarkLost(TransferResponse response) {
-    outbox
-        .getIssuers()
-        .reportRestore(
-            "shard %d has stored its outbox position %d"
-                .formatted(destination.getShardId(), response.getWatermark()));
-    runtime.store.afterCommit(
-        () -> lostIssuerId = OptionalLong.of(response.getWatermarkIssuerId()));
+  private void onTransferBelowWatermark(TransferResponse response) {
+    long issuerId = response.getWatermarkIssuerId();
+    if (outbox.getIssuers().isUnknownWatermark(response.getWatermark(), issuerId)) {
+      outbox.reportUnknownWatermark(response);
+    } else {
+      successorId = OptionalLong.of(issuerId);
+    }
     onTransferFailed();
   }
 
   private void onTransferStored(long storedPosition, TransferResponse response) {
     failureCount = 0;
-    lostIssuerId = OptionalLong.empty();
     List<OutboxRecord> records = new ArrayList<>();
     while (!sentRecords.isEmpty() && sentRecords.getFirst().position <= storedPosition) {
       OutboxRecord record = sentRecords.remove();

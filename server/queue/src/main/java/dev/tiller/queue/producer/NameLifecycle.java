@@ -75,7 +75,7 @@ final class NameLifecycle {
       addNames(1);
       return createRow(open, shardRow.getMaxDeletedEpoch() + 1);
     }
-    long epoch = LostEpochs.getHighestEpoch(row) + 1;
+    long epoch = getHighestEpoch(row) + 1;
     if (row.getFenced() && !changesSequence(open, row)) {
       // The sequences of the lost epochs are forgotten.
       return row.toBuilder()
@@ -95,7 +95,7 @@ final class NameLifecycle {
   /** Returns null if the epoch of {@code close} has certainly not stored its sequence. */
   @Nullable Failure checkClose(CloseSession close, SessionRow row) {
     long epoch = close.getEpoch();
-    if (epoch < getFirstEpoch(row) || epoch > LostEpochs.getHighestEpoch(row)) {
+    if (epoch < getFirstEpoch(row) || epoch > getHighestEpoch(row)) {
       return Failures.create(
           FailureCode.SESSION_EXPIRED,
           "producer \"%s\" has no record of epoch %d"
@@ -141,9 +141,12 @@ final class NameLifecycle {
   }
 
   void recordDeletion(SessionRow row) {
-    shardRow.setMaxDeletedEpoch(
-        Math.max(shardRow.getMaxDeletedEpoch(), LostEpochs.getHighestEpoch(row)));
+    shardRow.setMaxDeletedEpoch(Math.max(shardRow.getMaxDeletedEpoch(), getHighestEpoch(row)));
     addNames(-1);
+  }
+
+  private static long getHighestEpoch(SessionRow row) {
+    return Math.max(row.getEpoch(), row.getLostEpoch());
   }
 
   private long getFirstEpoch(SessionRow row) {

@@ -28,13 +28,13 @@ public final class Producers {
     runtime.addStopAction(() -> runtime.metrics.producerNames.removeShard(usage));
     NameLifecycle names = new NameLifecycle(metadata, maxNameCount, usage);
     TicketIssuer<Long> tickets = new TicketIssuer<>(runtime.loop, runtime.random);
-    LostEpochs lostEpochs = new LostEpochs(metadata, sessions);
+    OpenSigner openSigner = new OpenSigner(metadata);
     trimmer = new SessionTrimmer(runtime, metadata, sessions);
     sessionHandler =
         new SessionHandler(
-            runtime, metadata, sessions, trimmer, lostEpochs, names, outbox, tickets);
+            runtime, metadata, sessions, trimmer, openSigner, names, outbox, tickets);
     sendHandler =
-        new SendHandler(runtime, sessions, trimmer, lostEpochs, outbox, writer, admission);
+        new SendHandler(runtime, sessions, trimmer, openSigner, outbox, writer, admission);
     admin = new ProducerAdmin(runtime, sessions, names, outbox, tickets);
   }
 }

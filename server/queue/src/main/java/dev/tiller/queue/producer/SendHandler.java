@@ -34,7 +34,7 @@ public final class SendHandler {
   private final ShardRuntime runtime;
   private final SessionTable sessions;
   private final SessionTrimmer trimmer;
-  private final LostEpochs lostEpochs;
+  private final OpenSigner openSigner;
   private final Outbox outbox;
   private final MessageWriter writer;
   private final SendAdmission admission;
@@ -43,14 +43,14 @@ public final class SendHandler {
       ShardRuntime runtime,
       SessionTable sessions,
       SessionTrimmer trimmer,
-      LostEpochs lostEpochs,
+      OpenSigner openSigner,
       Outbox outbox,
       MessageWriter writer,
       SendAdmission admission) {
     this.runtime = runtime;
     this.sessions = sessions;
     this.trimmer = trimmer;
-    this.lostEpochs = lostEpochs;
+    this.openSigner = openSigner;
     this.outbox = outbox;
     this.writer = writer;
     this.admission = admission;
@@ -139,9 +139,9 @@ public final class SendHandler {
       Call call, Session session, @Nullable DepthReservation reservation, boolean throttled) {
     SendView send = call.getSend();
     SessionRow row = session.row;
-    if (row == null
-        || (send.epoch() > row.getEpoch() && SessionHandler.checkOwner(call, row) == null)) {
-      lostEpochs.recordEpoch(session, send.epoch(), send.session().getNumber());
+    Failure rollbackFailure = openSigner.checkRollback(session, send);
+    if (rollbackFailure != null) {
+      return Response.newBuilder().setFailure(rollbackFailure).build();
     }
     if (row == null) {
       return trimmer.createSessionExpired(session, UNKNOWN_SESSION_DETAIL).build();

@@ -33,7 +33,7 @@ public final class SessionHandler {
   private final ShardMetadata metadata;
   private final SessionTable sessions;
   private final SessionTrimmer trimmer;
-  private final LostEpochs lostEpochs;
+  private final OpenSigner openSigner;
   private final NameLifecycle names;
   private final Outbox outbox;
   private final TicketIssuer<Long> tickets;
@@ -43,7 +43,7 @@ public final class SessionHandler {
       ShardMetadata metadata,
       SessionTable sessions,
       SessionTrimmer trimmer,
-      LostEpochs lostEpochs,
+      OpenSigner openSigner,
       NameLifecycle names,
       Outbox outbox,
       TicketIssuer<Long> tickets) {
@@ -51,7 +51,7 @@ public final class SessionHandler {
     this.metadata = metadata;
     this.sessions = sessions;
     this.trimmer = trimmer;
-    this.lostEpochs = lostEpochs;
+    this.openSigner = openSigner;
     this.names = names;
     this.outbox = outbox;
     this.tickets = tickets;
@@ -155,7 +155,6 @@ public final class SessionHandler {
     }
     failure = tickets.checkTicket(call.getRequest().getTicket(), id.getRouteKey());
     if (failure == null) {
-      lostEpochs.recordEpoch(session, open.getPreviousEpoch(), /* openNumber= */ 0);
       failure = names.checkOpen(open, row);
     }
     if (failure == null && row == null && runtime.store.isDiskReserveLow()) {
@@ -169,7 +168,7 @@ public final class SessionHandler {
     }
     tickets.recordWrite(id.getRouteKey());
     SessionRow.Builder newRow = names.startEpoch(open, row);
-    newRow.setOpenNumber(lostEpochs.createOpenNumber(session, newRow.getEpoch()));
+    newRow.setOpenNumber(openSigner.createOpenNumber(session, newRow.getEpoch()));
     return writeNamedSession(call, id, session, newRow);
   }
 

@@ -1,29 +1,27 @@
 package dev.tiller.queue.runtime;
 
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.rows.TokenIssuerRow;
 import java.util.List;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records which leader issued each outbox position and fencing token that is still in use. A shard
  * that is restored from a copy issues the same values again, but its new leader has another random
- * ID. So a watermark or a lease handle from the lost part of its history can be recognized.
+ * ID. So a watermark or a lease handle from the lost part of its history is recognized, and stops
+ * it.
  *
  * <p>A leader also raises the tokens and numbers to a multiple of the wall clock, so that they do
  * not repeat before such evidence arrives. Without a restore, no guarantee depends on that clock.
  */
 public final class IssuerHistory {
-  private static final Logger LOG = LoggerFactory.getLogger(IssuerHistory.class);
-
   /** Bounds the shard row. Earlier issuers move to the {@link IssuerArchive}. */
   private static final int MAX_TOKEN_ISSUERS = 256;
-
-  /** Exceeds the tokens and numbers that a shard issues in an hour at a million messages/s. */
-  private static final long SKIPPED_COUNT = 1L << 32;
 
   /** 2025-01-01T00:00Z. */
   private static final long CLOCK_ORIGIN_MS = 1_735_689_600_000L;
@@ -37,9 +35,6 @@ public final class IssuerHistory {
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
   private final IssuerArchive archive;
-
-  /** The lowest token and number that this leader issues. */
-  private final long minCounterValue;
 
   /** Adds the new leader to {@code row}, and raises its counters. */
   IssuerHistory(ShardRuntime runtime, ShardRow.Builder row) {
@@ -57,7 +52,8 @@ public final class IssuerHistory {
     row.clearPositionIssuers().addAllPositionIssuers(positionIssuers);
     row.clearTokenIssuers().addAllTokenIssuers(tokenIssuers);
     long elapsedMs = runtime.loop.getWallClockMs() - CLOCK_ORIGIN_MS;
-    minCounterValue = elapsedMs > 0 && elapsedMs < MAX_ELAPSED_MS ? elapsedMs * VALUES_PER_MS : 0;
+    long minCounterValue =
+        elapsedMs > 0 && elapsedMs < MAX_ELAPSED_MS ? elapsedMs * VALUES_PER_MS : 0;
     row.setNextToken(Math.max(row.getNextToken(), minCounterValue))
         .setNextNumber(Math.max(row.getNextNumber(), minCounterValue));
   }
@@ -66,15 +62,17 @@ public final class IssuerHistory {
     return archive;
   }
 
-  /** Records the first epoch of this leader. */
-  public void recordEpoch(long epoch) {
-    int index = row.getPositionIssuersCount() - 1;
-    row.setPositionIssuers(index, row.getPositionIssuers(index).toBuilder().setEpoch(epoch));
-  }
-
   /** Returns the leader that assigned, or will assign, a position. */
   public Issuer findPositionIssuer(long position) {
     return findIssuer(row.getPositionIssuersList(), position);
+  }
+
+  /**
+   * Returns whether a destination's watermark belongs to a history that this shard lacks. {@code
+   * watermark} must not precede the issuer of the oldest outbox record.
+   */
+  public boolean isUnknownWatermark(long watermark, long watermarkIssuerId) {
+    return findPositionIssuer(watermark).getId() != watermarkIssuerId;
   }
 
   /** Returns the first position above {@code position} that another leader assigned. */
@@ -107,28 +105,23 @@ public final class IssuerHistory {
   }
 
   /**
-   * Ensures that the counters are beyond the lost history to which a genuine handle with {@code
-   * token} belongs. On a deposed leader, which also lacks later handles, the batch never commits.
+   * Stops the shard permanently once the open batch has committed, and returns the refusal that is
+   * true from then on. A deposed leader sees the same evidence, because it lacks what its
+   * successors have issued, but its batch never commits.
+   *
+   * @param evidence from another shard or with this shard's signature, never a client's mere claim
    */
-  public void skipLostValues(long token) {
-    if (token >= row.getFirstTokenAfterRestore()) {
-      if (token >= minCounterValue) {
-        row.setNextToken(Math.max(row.getNextToken(), token) + SKIPPED_COUNT)
-            .setNextNumber(row.getNextNumber() + SKIPPED_COUNT);
-      }
-      row.setFirstTokenAfterRestore(row.getNextToken());
-      reportRestore("a worker has the fencing token " + token);
+  public Failure reportRollback(String evidence) {
+    if (row.getRollbackEvidence().isEmpty()) {
+      row.setRollbackEvidence(evidence);
+      runtime.store.afterCommit(() -> runtime.store.stepDown(createRollbackFailure().getDetail()));
     }
+    return createRollbackFailure();
   }
 
-  /** Logs {@code evidence} of lost data once the open batch has proven the leadership. */
-  public void reportRestore(String evidence) {
-    runtime.store.afterCommit(
-        () ->
-            LOG.error(
-                "Shard {} was restored from an older copy and has lost data: {}, which this copy did not issue",
-                runtime.shardId,
-                evidence));
+  /** Returns the refusal of all requests if a rollback has been reported, or null. */
+  public @Nullable Failure findRollbackFailure() {
+    return row.getRollbackEvidence().isEmpty() ? null : createRollbackFailure();
   }
 
   /** Forgets the leaders whose values are no longer in use. */
@@ -147,6 +140,14 @@ public final class IssuerHistory {
       row.removeTokenIssuers(0);
     }
     archive.trimIssuers(row.getTokenHorizon());
+  }
+
+  private Failure createRollbackFailure() {
+    return Failures.create(
+        FailureCode.UNAVAILABLE,
+        ("shard %d has stopped because its disks were rolled back: %s, which they lack;"
+                + " run \"tiller cluster recover\"")
+            .formatted(runtime.shardId, row.getRollbackEvidence()));
   }
 
   private boolean hasIssuerInRow(long token) {

@@ -39,6 +39,7 @@ public final class QueueMetrics {
   public final LongAdder activeLeases = new LongAdder();
   public final LongAdder currentParkedKeys = new LongAdder();
   public final LongAdder outboxRecords = new LongAdder();
+  public final LongAdder rolledBackShards = new LongAdder();
 
   /** The queues whose state the leaders have in memory. */
   public final AtomicLong loadedQueueCount = new AtomicLong();
@@ -80,5 +81,8 @@ public final class QueueMetrics {
     Gauge.builder("tiller.leases.active", activeLeases::sum).register(registry);
     Gauge.builder("tiller.keys.parked.current", currentParkedKeys::sum).register(registry);
     Gauge.builder("tiller.outbox.records", outboxRecords::sum).register(registry);
+    Gauge.builder("tiller.shards.rolled.back", rolledBackShards::sum)
+        .description("Shards that have stopped after a rollback, and need tiller cluster recover")
+        .register(registry);
   }
 }

@@ -73,7 +73,7 @@ public final class Tables {
   /** The issuers that exceed the shard row: under the start of the range, by first token. */
   public static final int TOKEN_ISSUER = 19;
 
-  /** The watermarks of a source's earlier leaders, with the keys of {@link #WATERMARK}. */
+  /** Rows of data format 3, at most one for each key of {@link #WATERMARK}. Nothing reads them. */
   public static final int EARLIER_WATERMARKS = 20;
 
   /**

@@ -75,6 +75,8 @@ public record ReplicaStatus(
   /** What a leader has waited for, for longer than load explains. */
   public enum Stall {
     NONE,
+    /** The shard has evidence that it lost committed data, and serves nothing until a recovery. */
+    ROLLED_BACK,
     /** No quorum accepts or flushes its entries. */
     COMMIT,
     /** It refuses or delays sends until the WAL or a checkpoint makes progress. */

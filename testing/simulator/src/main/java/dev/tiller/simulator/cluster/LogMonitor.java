@@ -31,7 +31,7 @@ public final class LogMonitor {
   private static final int REQUEST_EXPANSION = 2;
 
   private static final Set<Integer> INHERITED_TABLES =
-      Set.of(Tables.SHARD, Tables.WATERMARK, Tables.EARLIER_WATERMARKS, Tables.TOKEN_ISSUER);
+      Set.of(Tables.SHARD, Tables.WATERMARK, Tables.TOKEN_ISSUER);
 
   private static final class ObservedLog {
     /** By term, the indexes that a leader has declared committed. */

@@ -39,19 +39,6 @@ class RecoveryLimitScenarioTest {
     assertThatRestoreStartsNoSecondController(pipeline);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The copy names no other broker, like the disk of a cluster that never grew",
-      withExceptions = AssertionFailedError.class)
-  void brokerRestoredToWhenItWasTheOnlyBrokerStartsNoSecondController() {
-    Pipeline pipeline = createSingleBrokerPipeline();
-    pipeline.listBrokers().get(0).getDisk().takeBackup();
-    addBroker(pipeline);
-    addBroker(pipeline);
-
-    assertThatRestoreStartsNoSecondController(pipeline);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"restart", "empty disk and vouch", "vouch"})
   void onlyControllerReplicaWaitsForAStoppedBrokerAfterARestart(String remedy) {
@@ -122,25 +109,6 @@ class RecoveryLimitScenarioTest {
             pipeline.awaitResult(
                 firstAttempt.isCompletedExceptionally() ? putQueue(restoredAdmin) : firstAttempt))
         .isEqualTo(queueId);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Both disks are those of a cluster that never grew",
-      withExceptions = AssertionFailedError.class)
-  void removedPeerConfirmsNoRestoredOnlyControllerReplica() {
-    Pipeline pipeline = createSingleBrokerPipeline();
-    AdminClient admin = pipeline.getAdmin();
-    SimulatedBroker peer = addDrainedBroker(pipeline);
-    pipeline.listBrokers().get(0).getDisk().takeBackup();
-    peer.crashProcess(false);
-    addBroker(pipeline);
-    addBroker(pipeline);
-    pipeline.awaitResult(admin.removeBroker(2));
-    growController(pipeline);
-    int queueId = pipeline.awaitResult(admin.createQueue("first", QueueOptions.DEFAULT)).id();
-
-    assertThat(restoreAndPutQueue(pipeline, peer::startProcess)).isEqualTo(queueId);
   }
 
   @Test
