@@ -2,6 +2,7 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.DateConflictException;
 import dev.tiller.client.proxy.IdleSessionException;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
@@ -26,6 +27,8 @@ public final class Errors {
     TillerException exception = new TillerException(code, failure.getDetail());
     if (failure.getMinIdleMs() > 0) {
       exception.initCause(new IdleSessionException(failure.getMinIdleMs()));
+    } else if (failure.getDateConflict()) {
+      exception.initCause(new DateConflictException());
     }
     return exception;
   }

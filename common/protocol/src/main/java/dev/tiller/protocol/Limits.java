@@ -48,6 +48,19 @@ public final class Limits {
   /** An HTTP request starts no later step of a purge. */
   public static final long LAST_HTTP_PURGE_STEP_MS = 7000;
 
+  public static final int MAX_TAG_COUNT = 50;
+  public static final int MAX_TAG_KEY_LENGTH = 128;
+  public static final int MAX_TAG_VALUE_LENGTH = 256;
+
+  /** The keys and values of one queue's tags together, which every broker caches. */
+  public static final int MAX_TAG_BYTES = 4096;
+
+  public static final int MAX_SQS_DELAY_S = 900;
+  public static final int MAX_SQS_WAIT_S = 20;
+
+  /** An older administrative SQS request is refused, and a deleted name stays unused this long. */
+  public static final long MAX_REQUEST_AGE_MS = 60_000;
+
   private Limits() {}
 
   /** The queues of one ranking. */

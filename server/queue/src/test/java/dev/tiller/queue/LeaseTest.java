@@ -15,8 +15,10 @@ import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.SqsSettings;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.RecordingCall;
@@ -153,6 +155,35 @@ class LeaseTest {
 
     assertThat(worker.renew(grant).getFinalResponse().getRenew().getRemainingMs())
         .isEqualTo(LEASE_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewalShortensTheLeaseOnlyOnRequest(boolean mayShorten) {
+    worker.addCredit(1);
+    worker.renew(grant, Renew.newBuilder().setLeaseMs(1000).setMayShorten(mayShorten));
+    cluster.loop.advanceMs(1100);
+
+    assertThat(worker.takeGrants()).hasSize(mayShorten ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastAttemptIsNeitherIsolatedNorRepeatedIfIsolationIsDisabled(boolean nacked) {
+    cluster.catalog.editSettings(
+        DISPATCH,
+        settings ->
+            settings.setMaxAttempts(2).setSqs(SqsSettings.newBuilder().setIsolationDisabled(true)));
+    if (nacked) {
+      worker.nack(grant, Nack.newBuilder().setDelayMs(0));
+    } else {
+      cluster.loop.advanceMs(LEASE_MS);
+    }
+    worker.addCredit(1);
+    assertThat(worker.takeOnlyGrant().getIsolated()).isFalse();
+    cluster.loop.advanceMs(LEASE_MS);
+
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
   }
 
   @Test

@@ -122,7 +122,11 @@ final class TestWorker {
   }
 
   RecordingCall renew(Grant grant) {
-    Renew.Builder renew = Renew.newBuilder().setLease(grant.getLease());
+    return renew(grant, Renew.newBuilder());
+  }
+
+  RecordingCall renew(Grant grant, Renew.Builder renew) {
+    renew.setLease(grant.getLease());
     return cluster.submitRequest(
         renew.getLease().getRouteKey(), Request.newBuilder().setRenew(renew), principal);
   }

@@ -372,7 +372,8 @@ public final class DefaultAdminClient implements AdminClient {
         });
   }
 
-  private <T> CompletableFuture<T> readController(
+  /** Runs a request that changes nothing. */
+  public <T> CompletableFuture<T> readController(
       ControllerRequest.Builder request, Function<ControllerResponse, T> converter) {
     return ClientCall.start(
         context,
@@ -388,7 +389,8 @@ public final class DefaultAdminClient implements AdminClient {
     return writeController(request, response -> null);
   }
 
-  private <T> CompletableFuture<T> writeController(
+  /** Runs a request that has an effect. */
+  public <T> CompletableFuture<T> writeController(
       ControllerRequest.Builder request, Function<ControllerResponse, @Nullable T> converter) {
     return ClientCall.start(
         context,

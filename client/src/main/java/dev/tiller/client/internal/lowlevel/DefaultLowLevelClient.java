@@ -251,12 +251,19 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<Duration> renew(String lease, Duration leaseDuration) {
+    return renewLease(lease, leaseDuration, /* mayShorten= */ false);
+  }
+
+  /** Does {@link #renew}. With {@code mayShorten}, the deadline can move backwards. */
+  public CompletableFuture<Duration> renewLease(
+      String lease, Duration leaseDuration, boolean mayShorten) {
     return ClientCall.catchRefusal(
         () -> {
           Renew renew =
               Renew.newBuilder()
                   .setLease(LeaseReference.decodeText(lease).handle())
                   .setLeaseMs(toLeaseMs(leaseDuration))
+                  .setMayShorten(mayShorten)
                   .build();
           return ClientCall.start(
               context,

@@ -106,13 +106,13 @@ final class AgentRequestHandler {
     String name = request.getName();
     QueueRecord queue = context.metadata().getQueues().get(name);
     if (queue != null && (refreshFailure == null || !request.getVerify())) {
-      // The cache may accept a revoked token, so the answer has only what routing needs.
-      call.respond(
-          Response.newBuilder()
-              .setQueue(
-                  QueueDescriptor.newBuilder()
-                      .setName(name)
-                      .setQueueId(queue.getQueue().getQueueId())));
+      // The cache may accept a revoked token, so the answer has only what a send or receive needs.
+      QueueDescriptor.Builder descriptor =
+          QueueDescriptor.newBuilder().setName(name).setQueueId(queue.getQueue().getQueueId());
+      if (queue.getQueue().getSettings().hasSqs()) {
+        descriptor.getSettingsBuilder().setSqs(queue.getQueue().getSettings().getSqs());
+      }
+      call.respond(Response.newBuilder().setQueue(descriptor));
     } else if (refreshFailure != null) {
       call.fail(refreshFailure);
     } else {

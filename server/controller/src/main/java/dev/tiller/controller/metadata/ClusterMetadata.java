@@ -48,6 +48,12 @@ public final class ClusterMetadata implements Catalog {
 
   private static final int GRANT_OBJECT_BYTES = 100;
 
+  /** One tag or move task. */
+  private static final int ELEMENT_OBJECT_BYTES = 160;
+
+  /** A page takes no further record above this size. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
   private final NavigableMap<Long, MetadataRecord> recordsByVersion = new TreeMap<>();
   private final Map<RowKey, MetadataRecord> recordsByKey = new HashMap<>();
   private final NavigableMap<Long, MetadataRecord> tombstones = new TreeMap<>();
@@ -117,8 +123,11 @@ public final class ClusterMetadata implements Catalog {
             .setTombstoneHorizon(cluster.getTombstoneHorizon());
     Iterator<MetadataRecord> records =
         recordsByVersion.tailMap(afterVersion, false).values().iterator();
-    while (records.hasNext() && page.getRecordsCount() < maxRecords) {
-      page.addRecords(records.next());
+    long pageBytes = 0;
+    while (records.hasNext() && page.getRecordsCount() < maxRecords && pageBytes < MAX_PAGE_BYTES) {
+      MetadataRecord record = records.next();
+      page.addRecords(record);
+      pageBytes += record.getSerializedSize();
     }
     return page.build();
   }
@@ -140,9 +149,13 @@ public final class ClusterMetadata implements Catalog {
    */
   public static long estimateHeapBytes(MetadataRecord record) {
     int grantCount = record.getToken().getEntry().getGrantsCount();
+    int elementCount = record.getQueue().getTagsCount() + record.getQueue().getMoveTasksCount();
     return record.getDeleted()
         ? 0
-        : 2L * (RECORD_OBJECT_BYTES + GRANT_OBJECT_BYTES * grantCount)
+        : 2L
+                * (RECORD_OBJECT_BYTES
+                    + GRANT_OBJECT_BYTES * grantCount
+                    + ELEMENT_OBJECT_BYTES * elementCount)
             + 4L * record.getSerializedSize();
   }
 

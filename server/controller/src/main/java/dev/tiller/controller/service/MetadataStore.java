@@ -74,6 +74,14 @@ final class MetadataStore {
     writeWithinLimit(MetadataRecord.newBuilder().setQueue(queue));
   }
 
+  /** Throws unless the metadata has room for a queue's further tags or tasks. */
+  void checkGrowth(QueueRecord existing, QueueRecord updated) {
+    checkLimit(
+        ClusterMetadata.estimateHeapBytes(MetadataRecord.newBuilder().setQueue(updated).build())
+            - ClusterMetadata.estimateHeapBytes(
+                MetadataRecord.newBuilder().setQueue(existing).build()));
+  }
+
   void putToken(TokenRecord token) {
     writeWithinLimit(MetadataRecord.newBuilder().setToken(token));
   }
@@ -91,14 +99,20 @@ final class MetadataStore {
   /** Refuses only a new record, so that a cluster above the limit can still be administered. */
   private void writeWithinLimit(MetadataRecord.Builder builder) {
     MetadataRecord record = builder.build();
-    long newBytes = metadata.getHeapBytes() + ClusterMetadata.estimateHeapBytes(record);
-    if (newBytes > settings.maxMetadataBytes() && !metadata.containsKeyOf(record)) {
+    if (!metadata.containsKeyOf(record)) {
+      checkLimit(ClusterMetadata.estimateHeapBytes(record));
+    }
+    writeRecord(builder);
+  }
+
+  private void checkLimit(long addedBytes) {
+    long newBytes = metadata.getHeapBytes() + addedBytes;
+    if (newBytes > settings.maxMetadataBytes()) {
       throw new RefusalException(
           FailureCode.QUOTA_EXCEEDED,
           "the cluster's metadata would need %d bytes of heap but control.max-metadata-bytes is %d; delete queues or tokens, or give every broker more heap"
               .formatted(newBytes, settings.maxMetadataBytes()));
     }
-    writeRecord(builder);
   }
 
   private void writeRecord(MetadataRecord.Builder builder) {

@@ -7,12 +7,15 @@ import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.InitialMetadata;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.ChangeMoveTask;
 import dev.tiller.protocol.wire.DeleteQueue;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ListQueues;
+import dev.tiller.protocol.wire.MoveTask;
 import dev.tiller.protocol.wire.PutQueue;
 import dev.tiller.protocol.wire.QueueChanges;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -80,17 +83,30 @@ final class QueueCatalog {
       throw new RefusalException(
           FailureCode.INVALID_REQUEST, "mode " + request.getModeValue() + " is unknown");
     }
+    long dateMs = request.getRequestDateMs();
     if (request.getMode() != PutQueue.Mode.UPDATE && !metadata.getQueues().containsKey(name)) {
       return createEntry(createQueue(principal, request, ticket)).setCreated(true).build();
     }
     QueueRecord existing = requireQueue(name);
     QueueRecord updated = applyChanges(principal, existing, request.getChanges());
-    if (!updated.equals(existing)) {
+    long changeTimeMs = RequestDates.getChangeTimeMs(dateMs, loop.getWallClockMs());
+    // An update that confirms the current values must still exclude the earlier requests.
+    boolean advancesDate =
+        dateMs != 0
+            && request.getMode() == PutQueue.Mode.UPDATE
+            && changeTimeMs > RequestDates.getChangedAtMs(existing);
+    if (!updated.equals(existing) || advancesDate) {
       if (request.getMode() == PutQueue.Mode.CREATE) {
         throw new RefusalException(
             FailureCode.CONFLICT, "queue \"" + name + "\" already exists with other settings");
       }
+      RequestDates.checkChange(existing, dateMs);
+      if (QueueTags.countBytes(updated.getTagsList())
+          > QueueTags.countBytes(existing.getTagsList())) {
+        store.checkGrowth(existing, updated);
+      }
       guard.checkQueueChange(request, ticket);
+      updated = updated.toBuilder().setChangedAtMs(changeTimeMs).build();
       if (!updated.getQueue().equals(existing.getQueue())) {
         updated = updated.toBuilder().setSettingsVersion(metadata.getVersion() + 1).build();
       }
@@ -104,7 +120,26 @@ final class QueueCatalog {
 
   QueueEntry getQueue(Principal principal, String name) {
     RequestChecks.requireAnyRight(principal, name);
-    return createEntry(requireQueue(name)).build();
+    return createFullEntry(requireQueue(name));
+  }
+
+  QueueEntry changeMoveTask(Principal principal, ChangeMoveTask request, Ticket ticket) {
+    requireRight(principal, Principal.Right.CONSUME, request.getQueue());
+    requireSqsLevel();
+    QueueRecord existing = requireQueue(request.getQueue());
+    List<MoveTask> tasks =
+        MoveTasks.changeTasks(existing.getMoveTasksList(), request, loop.getWallClockMs());
+    QueueRecord updated = existing.toBuilder().clearMoveTasks().addAllMoveTasks(tasks).build();
+    if (tasks.size() > existing.getMoveTasksCount()) {
+      store.checkGrowth(existing, updated);
+    }
+    if (!updated.equals(existing)) {
+      if (request.getAction() == ChangeMoveTask.Action.START) {
+        guard.admitMoveTask(request.getQueue(), ticket);
+      }
+      store.putQueue(updated);
+    }
+    return createFullEntry(updated);
   }
 
   /** Returns the version that a shard needs for the current settings of a queue. */
@@ -142,10 +177,17 @@ final class QueueCatalog {
           FailureCode.CONFLICT,
           "queue \"%s\" is the dead-letter queue of %s".formatted(name, source));
     }
+    RequestDates.checkChange(queue, request.getRequestDateMs());
     guard.checkQueueDeletion(name, ticket);
     guard.recordCreationOrDeletion(name);
     removeFromIndexes(queue);
-    store.deleteRecord(MetadataRecord.newBuilder().setQueue(queue));
+    store.deleteRecord(
+        MetadataRecord.newBuilder()
+            .setQueue(
+                queue.toBuilder()
+                    .clearTags()
+                    .clearMoveTasks()
+                    .setChangedAtMs(loop.getWallClockMs())));
   }
 
   QueuePage listQueues(Principal principal, ListQueues request) {
@@ -172,13 +214,22 @@ final class QueueCatalog {
         request.getPageAfter().compareTo(prefix) < 0
             ? metadata.getQueues().tailMap(prefix, true)
             : metadata.getQueues().tailMap(request.getPageAfter(), false);
+    String deadLetterQueue = request.getDeadLetterQueue();
+    if (!deadLetterQueue.isEmpty()) {
+      RequestChecks.requireAnyRight(principal, deadLetterQueue);
+    }
+    int deadLetterQueueId =
+        deadLetterQueue.isEmpty() ? 0 : requireQueue(deadLetterQueue).getQueue().getQueueId();
     List<QueueRecord> matches = new ArrayList<>();
     for (QueueRecord queue : candidates.values()) {
       String name = queue.getQueue().getName();
       if (!name.startsWith(prefix) || matches.size() == maxCount) {
         break;
       }
-      if (name.toLowerCase(Locale.ROOT).contains(substring) && principal.canSeeQueue(name)) {
+      if (name.toLowerCase(Locale.ROOT).contains(substring)
+          && principal.canSeeQueue(name)
+          && (deadLetterQueueId == 0
+              || queue.getQueue().getSettings().getDeadLetterQueueId() == deadLetterQueueId)) {
         matches.add(queue);
       }
     }
@@ -200,10 +251,17 @@ final class QueueCatalog {
     QueueDescriptor.Builder descriptor =
         QueueDescriptor.newBuilder().setName(request.getName()).setSettings(defaultSettings);
 
+    long nowMs = loop.getWallClockMs();
     QueueRecord defaults =
-        QueueRecord.newBuilder().setQueue(descriptor).setCreatedAtMs(loop.getWallClockMs()).build();
-    QueueRecord.Builder configured =
-        applyChanges(principal, defaults, request.getChanges()).toBuilder();
+        QueueRecord.newBuilder()
+            .setQueue(descriptor)
+            .setCreatedAtMs(nowMs)
+            .setChangedAtMs(RequestDates.getChangeTimeMs(request.getRequestDateMs(), nowMs))
+            .build();
+    QueueChanges changes =
+        request.getDefaults().toBuilder().mergeFrom(request.getChanges()).build();
+    QueueRecord.Builder configured = applyChanges(principal, defaults, changes).toBuilder();
+    RequestDates.checkCreation(metadata, request.getName(), request.getRequestDateMs(), nowMs);
     barrier.checkNameReusable(request.getName());
     guard.checkQueueChange(request, ticket);
     guard.recordCreationOrDeletion(request.getName());
@@ -219,6 +277,10 @@ final class QueueCatalog {
   private QueueRecord applyChanges(Principal principal, QueueRecord queue, QueueChanges changes) {
     QueueSettings.Builder queueSettings = mergeSettings(queue.getQueue().getSettings(), changes);
     checkSettings(queueSettings);
+    if (changes.hasSqs() || changes.getTagsCount() > 0) {
+      requireSqsLevel();
+      SqsSettingsEditor.mergeSettings(queueSettings, changes.getSqs());
+    }
     if (changes.hasDeadLetterQueue()) {
       queueSettings.setDeadLetterQueueId(
           resolveDeadLetterQueue(
@@ -226,6 +288,7 @@ final class QueueCatalog {
     }
     QueueRecord.Builder updated =
         queue.toBuilder().setQueue(queue.getQueue().toBuilder().setSettings(queueSettings));
+    updated.clearTags().addAllTags(QueueTags.mergeTags(queue.getTagsList(), changes));
     int expectedRate = changes.getExpectedSendsPerS();
     if (changes.hasExpectedSendsPerS() && expectedRate != queue.getExpectedSendsPerS()) {
       checkRange("expected_sends_per_s", expectedRate, 0, MAX_EXPECTED_SENDS_PER_S);
@@ -316,7 +379,19 @@ final class QueueCatalog {
         .setDeadLetterQueue(deadLetterQueue == null ? "" : deadLetterQueue.getName())
         .setExpectedSendsPerS(record.getExpectedSendsPerS())
         .setCreatedAtMs(record.getCreatedAtMs())
+        .setChangedAtMs(RequestDates.getChangedAtMs(record))
         .setShardCount(metadata.countShards(queue.getQueueId()));
+  }
+
+  private QueueEntry createFullEntry(QueueRecord record) {
+    return createEntry(record)
+        .addAllTags(record.getTagsList())
+        .addAllMoveTasks(MoveTasks.expireTasks(record.getMoveTasksList(), loop.getWallClockMs()))
+        .build();
+  }
+
+  private void requireSqsLevel() {
+    RefusalException.throwIfPresent(metadata.checkFeatureLevel(FeatureLevel.V4, "the SQS API"));
   }
 
   private void addToIndexes(QueueRecord record) {

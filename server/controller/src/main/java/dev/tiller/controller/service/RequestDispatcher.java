@@ -148,6 +148,8 @@ final class RequestDispatcher {
           response.setQueue(queues.putQueue(principal, request.getPutQueue(), ticket));
       case GET_QUEUE ->
           response.setQueue(queues.getQueue(principal, request.getGetQueue().getName()));
+      case CHANGE_MOVE_TASK ->
+          response.setQueue(queues.changeMoveTask(principal, request.getChangeMoveTask(), ticket));
       case DELETE_QUEUE -> queues.deleteQueue(principal, request.getDeleteQueue(), ticket);
       case LIST_QUEUES ->
           response.setQueuePage(queues.listQueues(principal, request.getListQueues()));

@@ -66,6 +66,11 @@ final class WriteGuard {
     requireTicket(ticket, getExistenceObject(queueName));
   }
 
+  /** Throws for a late copy of a move task's start, and otherwise makes its copies late. */
+  void admitMoveTask(String queueName, Ticket ticket) {
+    runWrite(ticket, "move tasks of " + getQueueObject(queueName), () -> {});
+  }
+
   void recordCreationOrDeletion(String queueName) {
     tickets.recordWrite(getQueueObject(queueName));
   }

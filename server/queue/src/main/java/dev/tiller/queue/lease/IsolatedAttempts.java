@@ -106,7 +106,10 @@ public final class IsolatedAttempts {
       return false;
     }
     QueueDescriptor queue = catalog.findQueue(entry.queue.queueId);
-    int maxAttempts = queue == null ? 0 : queue.getSettings().getMaxAttempts();
+    if (queue == null || queue.getSettings().getSqs().getIsolationDisabled()) {
+      return false;
+    }
+    int maxAttempts = queue.getSettings().getMaxAttempts();
     return maxAttempts > 0 && entry.getFailedAttempts() >= maxAttempts - 1;
   }
 

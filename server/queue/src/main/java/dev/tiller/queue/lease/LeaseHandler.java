@@ -68,7 +68,8 @@ public final class LeaseHandler {
         LeaseView.copyOf(renew.getLease()),
         false,
         (entry, lease) -> {
-          int remainingMs = leases.renewLease(entry, lease, renew.getLeaseMs());
+          int remainingMs =
+              leases.renewLease(entry, lease, renew.getLeaseMs(), renew.getMayShorten());
           return Response.newBuilder()
               .setRenew(RenewResult.newBuilder().setRemainingMs(remainingMs));
         });

@@ -281,10 +281,10 @@ public final class LeaseTable {
   }
 
   /**
-   * Extends a lease and returns the time that is left. A deadline never moves backwards, so a
-   * delayed renewal cannot undo a later one.
+   * Extends a lease and returns the time that is left. Without {@code mayShorten}, a deadline never
+   * moves backwards, so a delayed renewal cannot undo a later one.
    */
-  int renewLease(KeyEntry entry, Lease lease, int leaseMs) {
+  int renewLease(KeyEntry entry, Lease lease, int leaseMs, boolean mayShorten) {
     QueueSettings settings = getSettings(entry);
     long nowMs = metadata.getClockMs();
     if (lease.isAwaitingStart()) {
@@ -294,7 +294,7 @@ public final class LeaseTable {
     int defaultMs = Math.max(settings.getLeaseMs(), lease.getGrantedDurationMs());
     long requestedMs = nowMs + (leaseMs == 0 ? defaultMs : leaseMs);
     long deadlineMs = Math.min(requestedMs, lease.grantedAtMs + settings.getMaxHoldMs());
-    if (deadlineMs > lease.getDeadlineMs()) {
+    if (deadlineMs > lease.getDeadlineMs() || (mayShorten && requestedMs < lease.getDeadlineMs())) {
       editor.setLeaseDeadline(entry, deadlineMs);
     }
     return (int) Math.max(0, lease.getDeadlineMs() - nowMs);

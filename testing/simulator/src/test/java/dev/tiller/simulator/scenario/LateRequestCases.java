@@ -18,13 +18,18 @@ import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
+import dev.tiller.client.proxy.ProtocolCalls;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.ChangeMoveTask;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.MoveTask;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -89,6 +94,7 @@ final class LateRequestCases {
         new Case("put_queue", "a deletion", LateRequestCases::createThenDelete),
         new Case("delete_queue", "a creation", LateRequestCases::deleteThenCreate),
         new Case("log_catalog_version", "a creation", LateRequestCases::deleteThenCreate),
+        new Case("change_move_task", "another start", LateRequestCases::startMoveTaskTwice),
         new Case("create_token", "a revocation", LateRequestCases::createThenRevoke),
         new Case("revoke_token", "a creation", LateRequestCases::revokeThenCreate),
         new Case("configure_cluster", "the opposite", LateRequestCases::configureTwice),
@@ -108,6 +114,21 @@ final class LateRequestCases {
     long epoch = awaitResult(requests.openProducer(NAME)).epoch();
     awaitResult(requests.send(NAME, epoch, 1, List.of(createMessage(KEY, "b"))));
     return () -> purgeQueue(INPUT);
+  }
+
+  private Runnable startMoveTaskTwice() {
+    ProtocolCalls calls = new ProtocolCalls(pipeline.startApplication().client());
+    LongConsumer starter =
+        runnerId ->
+            awaitResult(
+                calls.writeController(
+                    ControllerRequest.newBuilder()
+                        .setChangeMoveTask(
+                            ChangeMoveTask.newBuilder()
+                                .setQueue(INPUT)
+                                .setTask(MoveTask.newBuilder().setRunnerId(runnerId)))));
+    starter.accept(1);
+    return () -> starter.accept(2);
   }
 
   private Runnable commitTwice() {

@@ -13,6 +13,7 @@ import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.proxy.ProtocolCalls;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.packed.ProtobufRequest;
@@ -22,6 +23,8 @@ import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.GetQueue;
+import dev.tiller.protocol.wire.MoveTask;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.TransferRequest;
@@ -150,6 +153,7 @@ class LateRequestScenarioTest {
       state.add(List.of(shard.endKey(), new TreeSet<>(shard.replicaIds()), shard.leaderId()));
     }
     state.add(pipeline.awaitResult(admin.listTokens()));
+    state.add(listMoveTasks(pipeline));
     pipeline
         .awaitResult(admin.getProducerAdmin().listProducers(100))
         .forEach(
@@ -178,6 +182,16 @@ class LateRequestScenarioTest {
       }
     }
     return state;
+  }
+
+  private static List<MoveTask> listMoveTasks(Pipeline pipeline) {
+    ControllerRequest.Builder request =
+        ControllerRequest.newBuilder().setGetQueue(GetQueue.newBuilder().setName(Pipeline.INPUT));
+    return pipeline
+        .awaitResult(
+            new ProtocolCalls(pipeline.startApplication().client()).readController(request))
+        .getQueue()
+        .getMoveTasksList();
   }
 
   private static String getTypeName(RequestBody body) {

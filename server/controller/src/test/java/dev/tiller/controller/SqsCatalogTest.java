@@ -1,0 +1,170 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.ChangeMoveTask;
+import dev.tiller.protocol.wire.ChangeMoveTask.Action;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetQueue;
+import dev.tiller.protocol.wire.MoveTask;
+import dev.tiller.protocol.wire.MoveTask.Status;
+import dev.tiller.protocol.wire.PutQueue;
+import dev.tiller.protocol.wire.QueueChanges;
+import dev.tiller.protocol.wire.QueueEntry;
+import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.protocol.wire.SqsSettings;
+import dev.tiller.protocol.wire.Tag;
+import org.junit.jupiter.api.Test;
+
+class SqsCatalogTest {
+  private final FakeCluster cluster = FakeCluster.startCluster(3, 1);
+
+  @Test
+  void changeAndDeletionThatAreDatedBeforeTheLastChangeAreRefused() {
+    int queueId = cluster.createQueue("q");
+    long lateDateMs = cluster.loop.getWallClockMs();
+    cluster.loop.advanceMs(2000);
+    // This update changes no value.
+    cluster.executeRequest(createUpdate(30_000, cluster.loop.getWallClockMs()));
+    ControllerRequest.Builder deletion = FakeCluster.createDeleteRequest("q", queueId);
+    deletion.getDeleteQueueBuilder().setRequestDateMs(lateDateMs);
+
+    assertThat(getFailure(createUpdate(5000, lateDateMs)).getDateConflict()).isTrue();
+    assertThat(getFailure(deletion).getDateConflict()).isTrue();
+    assertThat(getQueue().getQueue().getSettings().getLeaseMs()).isEqualTo(30_000);
+  }
+
+  @Test
+  void slowOrFastClockOfOneCallerExcludesNoLaterRequest() {
+    long nowMs = cluster.loop.getWallClockMs();
+    cluster.executeRequest(createCreation(nowMs - 20_000));
+    cluster.executeRequest(createUpdate(1000, nowMs - 20_000));
+    cluster.executeRequest(createUpdate(2000, nowMs + 20_000));
+    cluster.executeRequest(createUpdate(3000, cluster.loop.getWallClockMs()));
+
+    assertThat(getQueue().getQueue().getSettings().getLeaseMs()).isEqualTo(3000);
+  }
+
+  @Test
+  void deletedNameIsRefusedForOneMinute() {
+    cluster.executeRequest(FakeCluster.createDeleteRequest("q", cluster.createQueue("q")));
+    cluster.loop.advanceMs(55_000);
+    assertThat(getFailure(createCreation(cluster.loop.getWallClockMs())).getDateConflict())
+        .isTrue();
+
+    cluster.loop.advanceMs(5000);
+    assertThat(
+            cluster
+                .executeRequest(createCreation(cluster.loop.getWallClockMs()))
+                .getQueue()
+                .getCreated())
+        .isTrue();
+  }
+
+  @Test
+  void defaultsAndDefaultValuesDoNotConflictWithAnExistingQueue() {
+    cluster.createQueue("q");
+    ControllerRequest.Builder creation = createCreation(cluster.loop.getWallClockMs());
+    creation
+        .getPutQueueBuilder()
+        .setDefaults(QueueChanges.newBuilder().setMaxAttempts(0))
+        .setChanges(QueueChanges.newBuilder().setSqs(SqsSettings.newBuilder().setDelayS(0)));
+
+    assertThat(
+            cluster.executeRequest(creation).getQueue().getQueue().getSettings().getMaxAttempts())
+        .isEqualTo(10);
+  }
+
+  @Test
+  void lookupDisclosesOnlyTheSqsSettings() {
+    SqsSettings sqs = SqsSettings.newBuilder().setDelayS(5).build();
+    cluster.executeRequest(
+        FakeCluster.createPutRequest("q", QueueChanges.newBuilder().setSqs(sqs)));
+
+    assertThat(cluster.lookUpQueue(cluster.getBroker(2), "q").getQueue().getSettings())
+        .isEqualTo(QueueSettings.newBuilder().setSqs(sqs).build());
+  }
+
+  @Test
+  void tagsAboveTheSizeLimitChangeNothing() {
+    QueueChanges.Builder changes = QueueChanges.newBuilder();
+    for (int index = 0; index < 16; index++) {
+      changes.addTags(Tag.newBuilder().setKey("k" + index).setValue("v".repeat(256)));
+    }
+    cluster.createQueue("q");
+
+    assertThat(getFailure(FakeCluster.createPutRequest("q", changes)).getDetail())
+        .contains("size of all tags");
+    assertThat(getQueue().getTagsList()).isEmpty();
+  }
+
+  @Test
+  void moveTaskWithoutReportsFailsAndAdmitsTheNextOne() {
+    cluster.createQueue("q");
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 1)));
+    assertThat(getFailure(createTaskChange(Action.START, createTask(2, 2))).getCode())
+        .isEqualTo(FailureCode.CONFLICT);
+    cluster.loop.advanceMs(61_000);
+    assertThat(getQueue().getMoveTasks(0).getStatus()).isEqualTo(Status.FAILED);
+
+    cluster.executeRequest(createTaskChange(Action.START, createTask(2, 2)));
+    cluster.executeRequest(createTaskChange(Action.REPORT, createTask(1, 1).setMovedCount(5)));
+
+    assertThat(getQueue().getMoveTasksList())
+        .map(MoveTask::getStatus)
+        .containsExactly(Status.RUNNING, Status.FAILED);
+  }
+
+  @Test
+  void repeatedStartPassesTheCursorToItsOwnRunner() {
+    cluster.createQueue("q");
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 1)));
+    cluster.executeRequest(createTaskChange(Action.REPORT, createTask(1, 1).setCursor("first")));
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 2)));
+    cluster.executeRequest(createTaskChange(Action.REPORT, createTask(1, 1).setCursor("stale")));
+
+    assertThat(getQueue().getMoveTasksList())
+        .singleElement()
+        .returns(2L, MoveTask::getRunnerId)
+        .returns("first", MoveTask::getCursor);
+  }
+
+  private Failure getFailure(ControllerRequest.Builder request) {
+    return cluster.callController(request).getFailure();
+  }
+
+  private QueueEntry getQueue() {
+    return cluster
+        .executeRequest(
+            ControllerRequest.newBuilder().setGetQueue(GetQueue.newBuilder().setName("q")))
+        .getQueue();
+  }
+
+  private static ControllerRequest.Builder createCreation(long dateMs) {
+    return ControllerRequest.newBuilder()
+        .setPutQueue(
+            PutQueue.newBuilder()
+                .setName("q")
+                .setMode(PutQueue.Mode.CREATE)
+                .setRequestDateMs(dateMs));
+  }
+
+  private static ControllerRequest.Builder createUpdate(int leaseMs, long dateMs) {
+    ControllerRequest.Builder request =
+        FakeCluster.createPutRequest("q", QueueChanges.newBuilder().setLeaseMs(leaseMs));
+    request.getPutQueueBuilder().setMode(PutQueue.Mode.UPDATE).setRequestDateMs(dateMs);
+    return request;
+  }
+
+  private static MoveTask.Builder createTask(long taskId, long runnerId) {
+    return MoveTask.newBuilder().setTaskId(taskId).setRunnerId(runnerId);
+  }
+
+  private static ControllerRequest.Builder createTaskChange(Action action, MoveTask.Builder task) {
+    return ControllerRequest.newBuilder()
+        .setChangeMoveTask(
+            ChangeMoveTask.newBuilder().setQueue("q").setAction(action).setTask(task));
+  }
+}
