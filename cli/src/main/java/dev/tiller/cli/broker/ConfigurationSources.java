@@ -1,5 +1,6 @@
 package dev.tiller.cli.broker;
 
+import dev.tiller.cli.common.TypedText;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -10,10 +11,15 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Merges a broker's configuration: flags override the environment, which overrides the file. */
 final class ConfigurationSources {
   private static final String CONFIG_OPTION = "config";
+  private static final Pattern TRAILING_TEXT = Pattern.compile("\\s(#|;|//|=)|;$");
+
+  /** Any other first character, such as a quote or a tilde, would make a path relative. */
+  private static final Pattern VALUE_START = Pattern.compile("[\\p{L}\\p{N}/._+\\[,-]|$");
 
   private ConfigurationSources() {}
 
@@ -28,6 +34,7 @@ final class ConfigurationSources {
       }
     }
     flags.forEach((name, value) -> values.put(normalizeName(name, knownNames, "--set"), value));
+    values.forEach((name, value) -> checkValue("the value of " + name, value));
     String file = values.get(CONFIG_OPTION);
     if (file != null) {
       readFile(Path.of(file), knownNames).forEach(values::putIfAbsent);
@@ -55,13 +62,12 @@ final class ConfigurationSources {
             if (values.put(normalized, value.toString().strip()) != null) {
               throw new IllegalArgumentException(file + " sets " + normalized + " twice");
             }
-            if (value.toString().matches("[\"'].*|.*\\s[#;].*")) {
+            String subject = file + ": the value of " + normalized;
+            if (TRAILING_TEXT.matcher(value.toString().strip()).find()) {
               throw new IllegalArgumentException(
-                  file
-                      + ": the value of "
-                      + normalized
-                      + " must not have quotes or a trailing comment");
+                  subject + " must not have a trailing comment, a semicolon or another setting");
             }
+            checkValue(subject, value.toString().strip());
             return value;
           }
         };
@@ -73,7 +79,17 @@ final class ConfigurationSources {
     return values;
   }
 
+  private static void checkValue(String subject, String value) {
+    TypedText.requireVisibleText(subject, value);
+    if (!VALUE_START.matcher(value).lookingAt()) {
+      throw new IllegalArgumentException(
+          "%s starts with \"%s\"; write it without quotes, ~ or variables, and a relative path as ./PATH"
+              .formatted(subject, Character.toString(value.codePointAt(0))));
+    }
+  }
+
   private static String normalizeName(String name, Set<String> knownNames, String source) {
+    TypedText.requireVisibleText(source + ": the name \"" + name + "\"", name);
     String normalized = name.toLowerCase(Locale.ROOT).replace('_', '-');
     if (!knownNames.contains(normalized)) {
       throw new IllegalArgumentException(

@@ -6,6 +6,7 @@ import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.config.SettingValidator;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.broker.server.BrokerServer;
+import dev.tiller.cli.common.TypedText;
 import dev.tiller.cli.security.SecurityDirectory;
 import dev.tiller.gateway.GatewayConfiguration;
 import dev.tiller.transport.Addresses;
@@ -94,6 +95,7 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
 
   private static ClusterCredential readCredential(Path file) {
     String secret = ConfigurationSources.readText("the cluster credential", file).strip();
+    TypedText.requireVisibleText(file.toString(), secret);
     if (secret.length() < MIN_CREDENTIAL_LENGTH) {
       throw new IllegalArgumentException(
           file + " must hold at least " + MIN_CREDENTIAL_LENGTH + " characters");

@@ -47,6 +47,8 @@ public class ClientSecurityOptions {
       return readVariable("TILLER_TOKEN").orElse("");
     }
     byte[] content = InputFiles.readBytes(tokenFile, MAX_TOKEN_FILE_BYTES);
-    return new String(content, UTF_8).replace("\uFEFF", "");
+    String token = new String(content, UTF_8).replace("\uFEFF", "").strip();
+    TypedText.requireVisibleText(InputFiles.describeFile(tokenFile), token);
+    return token;
   }
 }

@@ -54,6 +54,9 @@ class RunConfigurationTest {
       zone = "a"                  | quotes
       zone = a # first            | trailing comment
       zone = a ; first            | trailing comment
+      zone = a // first           | trailing comment
+      zone = a;                   | semicolon
+      zone = a seeds = b          | another setting
       loop-count = many           | loop-count is "many"
       loop-count = 0              | must be from 1
       security-dir = absent       | absent/
@@ -72,6 +75,38 @@ class RunConfigurationTest {
       })
   void acceptsFileAsEditorsSaveIt(String content) throws IOException {
     assertThat(parseFile(content)).isEqualTo(parseFile("data-dir = data\nzone = a\n"));
+  }
+
+  /** Each of these would be a directory under the working directory, or a different one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      ignoreLeadingAndTrailingWhitespace = false,
+      value = {
+        "\u00A0/data|U+00A0 (NO-BREAK SPACE) at position 1",
+        "/data\u00A0|U+00A0 (NO-BREAK SPACE) at position 6",
+        "\u200B/data|U+200B",
+        "/da\u00ADta|U+00AD",
+        "\u201C/data\u201D|without quotes",
+        "~/data|starts with \"~\"",
+        "$HOME/data|starts with \"$\"",
+        "= /data|starts with \"=\""
+      })
+  void refusesMistypedPathFromEverySource(String path, String expectedMessage) {
+    assertThatThrownBy(() -> parseFile("data-dir = " + path))
+        .hasMessageContainingAll("broker.properties", "data-dir", expectedMessage);
+    assertThatThrownBy(
+            () -> ConfigurationSources.mergeValues(NAMES, Map.of("data-dir", path), Map.of()))
+        .hasMessageContaining(expectedMessage);
+    assertThatThrownBy(
+            () ->
+                ConfigurationSources.mergeValues(NAMES, Map.of(), Map.of("TILLER_DATA_DIR", path)))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void namesInvisibleCharacterInName() {
+    assertThatThrownBy(() -> parseFile("data-dir\u00A0= /data")).hasMessageContaining("U+00A0");
   }
 
   @Test
