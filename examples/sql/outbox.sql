@@ -5,10 +5,9 @@ CREATE TABLE outbox (
   key text,
   body bytea NOT NULL,
   sequence bigint UNIQUE, -- Assigned by the relay.
-  -- The other columns show whether a restore may have brought the row back.
+  -- The other columns show whether a dump has brought the row back.
   inserted_at timestamptz NOT NULL DEFAULT now(),
-  origin text NOT NULL DEFAULT 'unknown', -- Equals get_outbox_origin() unless the row is from a dump.
-  server_started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
+  origin text NOT NULL DEFAULT 'unknown' -- Equals get_outbox_origin() unless the row is from a dump.
 );
 
 -- A dump's rows pass the trigger below, unless the restore creates it later or disables it.
@@ -55,23 +54,36 @@ CREATE TABLE outbox_counter (
   last_sequence bigint NOT NULL,
   producer_name text NOT NULL DEFAULT 'postgres-outbox-' || gen_random_uuid(),
   epoch bigint NOT NULL DEFAULT 0, -- Of the producer.
-  incarnation text, -- The origin and the server's start time when the epoch began.
-  restored_at timestamptz NOT NULL DEFAULT '-infinity', -- When the relay last noticed a restore or failover.
-  restored_server_started_at timestamptz NOT NULL DEFAULT '-infinity', -- The start of the server that ran then.
+  stop_reason text, -- While it is set, no relay sends. resume-relay.sql clears it.
   relay_id uuid, -- The holder of the lease.
   lease_expires_at timestamptz NOT NULL DEFAULT '-infinity'
 );
 CREATE UNIQUE INDEX outbox_counter_has_one_row ON outbox_counter ((true));
 INSERT INTO outbox_counter VALUES (0);
 
--- Marks the rows of a copy that is renamed before the first epoch. Later, the relay notices a new name itself.
-CREATE FUNCTION mark_outbox_copy() RETURNS trigger LANGUAGE plpgsql AS $$
+-- A new name starts at sequence 1. It marks a copy, whose pending rows the original sends too.
+CREATE FUNCTION rename_outbox_producer() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE format('UPDATE %I.outbox SET origin = %L', TG_TABLE_SCHEMA, 'copy');
-  NEW.restored_at := greatest(now(), (SELECT max(prepared) FROM pg_prepared_xacts));
-  NEW.restored_server_started_at := pg_postmaster_start_time();
+  NEW.epoch := 0;
+  NEW.last_sequence := 0;
+  -- In this order, so that a prepared row that commits meanwhile is seen by one of the queries.
+  PERFORM FROM pg_prepared_xacts WHERE database = current_database();
+  IF NOT FOUND THEN
+    PERFORM FROM outbox LIMIT 1;
+  END IF;
+  IF FOUND THEN
+    NEW.stop_reason := 'the producer name changed while rows were pending';
+  END IF;
   RETURN NEW;
 END $$;
 
-CREATE TRIGGER mark_copy BEFORE UPDATE OF producer_name ON outbox_counter FOR EACH ROW
-  WHEN (OLD.incarnation IS NULL AND NEW.producer_name <> OLD.producer_name) EXECUTE FUNCTION mark_outbox_copy();
+DO $$ BEGIN
+  EXECUTE format('ALTER FUNCTION rename_outbox_producer() SET search_path = %I', current_schema());
+END $$;
+
+CREATE TRIGGER rename_producer BEFORE UPDATE OF producer_name ON outbox_counter FOR EACH ROW
+  WHEN (NEW.producer_name <> OLD.producer_name) EXECUTE FUNCTION rename_outbox_producer();
+
+-- Without these, a publication of all tables would make the relay's updates and deletions fail.
+ALTER TABLE outbox_held REPLICA IDENTITY FULL;
+ALTER TABLE outbox_counter REPLICA IDENTITY FULL;

@@ -6,6 +6,4 @@
 
 **Cause.** The row is invisible when the relay holds the pending rows. The later check for restored prepared transactions exempts the rows of the running server.
 
-**Open.** No fix was attempted. The counter would have to record the IDs of the transactions that are prepared when a copy is detected, so that their rows can be held later.
-
-**Test.** `DatabaseEnvironmentTest.preparedRowThatACopySentIsHeldWithoutARestart`, expected to fail.
+**Fix.** The relay [stops on evidence](outbox-stops-on-evidence.md).

@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * relay holds no lock.
  *
  * <p>A row that a restore has brought back may have been sent since the backup, and its sequence
- * may have been given to another row. The relay neither sends nor deletes it, but holds it.
+ * may have been given to another row. The relay holds the rows of a dump. If Tiller has a send that
+ * the database lacks, nothing shows which rows are affected, so the relay stops for the operator.
  *
  * <p>Usage: {@code OutboxRelay BOOTSTRAP JDBC_URL}.
  */
@@ -54,6 +55,7 @@ public final class OutboxRelay {
   private static final String LOCK_TIMEOUT_SQL_STATE = "55P03";
   private static final long POLL_INTERVAL_MS = 100;
   private static final long RETRY_DELAY_MS = 1000;
+  private static final long STOPPED_LOG_INTERVAL_MS = 60_000;
   private static final Set<ErrorCode> ROW_REFUSALS =
       Set.of(
           ErrorCode.QUEUE_NOT_FOUND,
@@ -69,6 +71,7 @@ public final class OutboxRelay {
       """
       UPDATE outbox_counter SET relay_id = ?, lease_expires_at = now() + interval '3 s'
       WHERE (relay_id = ? OR lease_expires_at < now()) AND get_outbox_origin() IS NOT NULL
+        AND stop_reason IS NULL
       RETURNING xmin, producer_name, epoch
       """;
 
@@ -101,85 +104,61 @@ public final class OutboxRelay {
       END $$
       """;
 
+  private static final String READ_STOP_REASON =
+      "SELECT stop_reason FROM outbox_counter WHERE stop_reason IS NOT NULL";
+
   /**
-   * Records the epoch, renews the lease after a scan that may outlast it, and holds the rows that
-   * may have been sent:
-   *
-   * <ol>
-   *   <li>Those of a dump.
-   *   <li>Those from before the server's start, if Tiller has a sequence or an epoch that the
-   *       counter lacks. Only that distinguishes a restore of the server's files from a restart.
-   *   <li>All, if Tiller has such a sequence or epoch and nothing shows when the restore or the
-   *       copy took place.
-   *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would.
-   *   <li>In the first epoch since the server's start: those inserted before the last send of an
-   *       unknown epoch. A copy may have been taken since that start. All, if an {@code
-   *       inserted_at} in the future shows that the clock was set back.
-   * </ol>
-   *
-   * <p>An epoch that has stored nothing is ignored. A copy with a new producer name is treated as
-   * if Tiller had such a sequence. {@code restored_at} covers the prepared transactions, whose
-   * server may have had a faster clock.
+   * Records the epoch, holds the rows of a dump, and renews the lease after a scan that may outlast
+   * it. It stops all relays if Tiller has a sequence, or an epoch with a send, that the counter
+   * lacks. The counter then takes Tiller's position, so only a later send stops them again.
    */
   private static final String START_EPOCH =
       """
-      WITH counter AS (
-        SELECT * FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
-      ), producer AS (
-        SELECT opened.*, restored_at, restored_server_started_at,
-          greatest(saved_sequence - last_sequence, 0) AS missing_count,
-          send_epoch > counter.epoch AND saved_sequence > 0 AS has_missing_epoch,
-          opened.incarnation = counter.incarnation AS has_same_incarnation,
-          counter.epoch = 0 AND counter.incarnation IS NOT NULL AS is_renamed
-        FROM counter, (
-          SELECT ? AS epoch, ? AS send_epoch, ? AS saved_sequence,
-            to_timestamp((? + 1) / 1000.0) AS sent_before,
-            get_outbox_origin() || '/' || extract(epoch FROM pg_postmaster_start_time()) AS incarnation
-        ) opened
-      ), uncertain AS (
-        DELETE FROM outbox USING producer
-        WHERE origin <> (SELECT get_outbox_origin())
-          OR (missing_count > 0 OR is_renamed OR has_missing_epoch
-              OR server_started_at < restored_at AND server_started_at <> restored_server_started_at)
-            AND server_started_at <> pg_postmaster_start_time()
-          OR (missing_count > 0 OR is_renamed OR has_missing_epoch) AND has_same_incarnation
-          OR has_missing_epoch AND sequence <= saved_sequence
-          OR (missing_count > 0 OR has_missing_epoch) AND has_same_incarnation IS NOT TRUE
-            AND (inserted_at < sent_before OR (SELECT max(inserted_at) > clock_timestamp() FROM outbox))
+      WITH producer AS (
+        SELECT opened.*, CASE
+          WHEN saved_sequence > last_sequence THEN format(
+            'Tiller has sequence %s, but the database only %s', saved_sequence, last_sequence)
+          WHEN send_epoch > counter.epoch AND saved_sequence > 0 THEN format(
+            'Tiller has a send of epoch %s, but the database only epoch %s', send_epoch, counter.epoch)
+          END AS evidence
+        FROM (SELECT * FROM outbox_counter WHERE xmin::text = ? FOR UPDATE) counter,
+          (SELECT ? AS epoch, ? AS send_epoch, ? AS saved_sequence) opened
+      ), restored AS (
+        DELETE FROM outbox USING producer WHERE origin <> (SELECT get_outbox_origin())
         RETURNING id, queue, key, body, sequence
       ), held AS (
         INSERT INTO outbox_held
-        SELECT id, queue, key, body, 'may have been sent' FROM uncertain
+        SELECT id, queue, key, body, 'may have been sent' FROM restored
       )
-      UPDATE outbox_counter SET epoch = producer.epoch, incarnation = producer.incarnation,
-        restored_at = CASE WHEN missing_count > 0 OR is_renamed OR has_missing_epoch
-          THEN greatest(now(), (SELECT max(prepared) FROM pg_prepared_xacts))
-          ELSE producer.restored_at END,
-        restored_server_started_at = CASE WHEN missing_count > 0 OR is_renamed OR has_missing_epoch
-          THEN pg_postmaster_start_time() ELSE producer.restored_server_started_at END,
-        lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM uncertain) scan)
+      UPDATE outbox_counter SET epoch = producer.epoch,
+        stop_reason = evidence || ': the database was restored, or a copy uses its producer name',
+        lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM restored) scan)
           + interval '3 s',
         last_sequence = greatest(saved_sequence, (
           SELECT max(sequence) FROM (
-            SELECT sequence FROM outbox WHERE sequence IS NOT NULL
-            EXCEPT SELECT sequence FROM uncertain) remaining))
-      FROM producer RETURNING outbox_counter.xmin, missing_count, (SELECT count(*) FROM uncertain)
+            SELECT sequence FROM outbox WHERE sequence IS NOT NULL AND evidence IS NULL
+            EXCEPT SELECT sequence FROM restored) remaining))
+      FROM producer RETURNING outbox_counter.xmin, stop_reason, (SELECT count(*) FROM restored)
       """;
 
+  /** After a restore or a new producer name, the same sequences belong to other rows. */
   private static final String DELETE_SAVED_ROWS =
-      "DELETE FROM outbox WHERE sequence <= ? AND origin = (SELECT get_outbox_origin())";
+      """
+      DELETE FROM outbox WHERE sequence <= ? AND origin = (SELECT get_outbox_origin())
+        AND EXISTS (SELECT FROM outbox_counter WHERE xmin::text = ?)
+      """;
 
   /**
    * Numbers up to 100 rows or about 1 MB, which the relay can read within its lease. It matches
-   * nothing if one of them is from a dump, or from a prepared transaction that was restored. Its
-   * scan may outlast the lease, so it locks the counter first and renews the lease last.
+   * nothing if one of them is from a dump. Its scan may outlast the lease, so it locks the counter
+   * first and renews the lease last.
    */
   private static final String NUMBER_ROWS =
       """
       WITH locked AS (
         SELECT * FROM outbox_counter WHERE xmin::text = ? AND last_sequence = ? FOR UPDATE
       ), candidates AS (
-        SELECT id, origin, server_started_at, octet_length(body) AS byte_count FROM outbox
+        SELECT id, origin, octet_length(body) AS byte_count FROM outbox
         WHERE EXISTS (SELECT FROM locked) AND sequence IS NULL AND NOT EXISTS (
           SELECT FROM outbox_held held WHERE held.queue = outbox.queue AND held.key = outbox.key)
         ORDER BY id LIMIT 100 FOR UPDATE
@@ -190,13 +169,9 @@ public final class OutboxRelay {
         WHERE position = 1 OR end_offset <= 1000000
       ), counter AS (
         SELECT last_sequence FROM locked
-          WHERE NOT EXISTS (
-            SELECT FROM candidates WHERE origin <> (SELECT get_outbox_origin())
-              OR server_started_at < restored_at
-                AND server_started_at NOT IN (restored_server_started_at, pg_postmaster_start_time()))
+        WHERE NOT EXISTS (SELECT FROM candidates WHERE origin <> (SELECT get_outbox_origin()))
       ), numbered AS (
-        UPDATE outbox
-        SET sequence = last_sequence + position, server_started_at = pg_postmaster_start_time()
+        UPDATE outbox SET sequence = last_sequence + position
         FROM batch, counter WHERE outbox.id = batch.id
       )
       UPDATE outbox_counter SET last_sequence = counter.last_sequence + (SELECT count(*) FROM batch),
@@ -273,6 +248,7 @@ public final class OutboxRelay {
     database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     try {
       while (true) {
+        waitWhileStopped();
         executeSql(AWAIT_WRITABLE_OUTBOX);
         executeSql(REPAIR_TRIGGER);
         List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId);
@@ -290,11 +266,27 @@ public final class OutboxRelay {
     }
   }
 
+  private void waitWhileStopped() throws SQLException, InterruptedException {
+    for (long waitedMs = 0; ; waitedMs += RETRY_DELAY_MS) {
+      List<String> reason = executeSql(READ_STOP_REASON);
+      if (reason.isEmpty()) {
+        return;
+      }
+      if (waitedMs % STOPPED_LOG_INTERVAL_MS == 0) {
+        LOGGER.severe(
+            "The relay is stopped because "
+                + reason.get(0)
+                + ". The pending rows may have been sent. Run sql/resume-relay.sql, which moves"
+                + " them to outbox_held, delete those that arrived, and run sql/release-held.sql");
+      }
+      Thread.sleep(RETRY_DELAY_MS);
+    }
+  }
+
   private void runEpoch(String name, long previousEpoch) throws SQLException, InterruptedException {
-    long openRequestedMs = readDatabaseClockMs();
     NamedProducer producer = awaitResult(client.openProducerAsync(name, previousEpoch));
     try {
-      if (startEpoch(producer, computePreviousSendMs(producer, openRequestedMs))) {
+      if (startEpoch(producer)) {
         relayRows(producer);
       }
     } finally {
@@ -302,50 +294,28 @@ public final class OutboxRelay {
     }
   }
 
-  /**
-   * Returns the time of the name's last send, plus an upper bound on the offset of the database's
-   * clock if {@code openRequestedMs} proves that it is ahead of the broker's.
-   */
-  private long computePreviousSendMs(NamedProducer producer, long openRequestedMs)
-      throws SQLException {
-    long sentMs = producer.getPreviousSendTime().toEpochMilli();
-    long openedMs = producer.getOpenTime().toEpochMilli();
-    return sentMs > 0 && openRequestedMs > openedMs
-        ? sentMs + (readDatabaseClockMs() + 1 - openedMs)
-        : sentMs;
-  }
-
-  private long readDatabaseClockMs() throws SQLException {
-    return Long.parseLong(
-        executeSql("SELECT floor(extract(epoch FROM now()) * 1000)::bigint").get(0));
-  }
-
-  /** Returns whether the epoch is recorded. Until then, the relay must not send. */
-  private boolean startEpoch(NamedProducer producer, long previousSendMs) throws SQLException {
-    List<String> counts =
+  /** Records the epoch, and returns whether the relay may send in it. */
+  private boolean startEpoch(NamedProducer producer) throws SQLException {
+    List<String> result =
         updateCounter(
             START_EPOCH,
             counterVersion,
             producer.getEpoch(),
             producer.getPreviousSendEpoch(),
-            producer.getInitialSequence() - 1,
-            previousSendMs);
-    if (counts.isEmpty()) {
+            producer.getInitialSequence() - 1);
+    if (result.isEmpty()) {
       return false;
     }
-    if (!counts.get(0).equals("0")) {
-      LOGGER.severe("The database was restored to before its last " + counts.get(0) + " sends");
+    if (!result.get(1).equals("0")) {
+      LOGGER.severe("Moved " + result.get(1) + " rows that may have been sent to outbox_held");
     }
-    if (!counts.get(1).equals("0")) {
-      LOGGER.severe("Moved " + counts.get(1) + " rows that may have been sent to outbox_held");
-    }
-    return true;
+    return result.get(0) == null;
   }
 
   /** Returns when a row is refused, another relay takes over, or the database is restored. */
   private void relayRows(NamedProducer producer) throws SQLException, InterruptedException {
     long savedSequence = producer.getInitialSequence() - 1;
-    executeSql(DELETE_SAVED_ROWS, savedSequence);
+    executeSql(DELETE_SAVED_ROWS, savedSequence, counterVersion);
     while (renewLease()) {
       executeSql(REPAIR_TRIGGER);
       List<PendingRow> rows = sendNumberedRows(producer);
@@ -361,7 +331,7 @@ public final class OutboxRelay {
         }
       }
       if (!rows.isEmpty()) {
-        executeSql(DELETE_SAVED_ROWS, savedSequence);
+        executeSql(DELETE_SAVED_ROWS, savedSequence, counterVersion);
       }
       List<String> lastSequence = updateCounter(NUMBER_ROWS, counterVersion, savedSequence);
       if (lastSequence.isEmpty()) {

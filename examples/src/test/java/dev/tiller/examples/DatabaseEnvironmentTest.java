@@ -2,6 +2,7 @@ package dev.tiller.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.NamedProducer;
@@ -24,8 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Runs the examples against servers that are copied, silent or unusually configured. */
 @ExtendWith(TillerExtension.class)
@@ -58,6 +57,7 @@ class DatabaseEnvironmentTest {
     postgres.backUpFiles("unused");
     postgres.executeSql("UPDATE outbox_counter SET producer_name = 'copy', epoch = 0");
     postgres.executeSql("COMMIT PREPARED 'payment'");
+    postgres.resumeStoppedRelay();
     postgres.executeSql(INSERT_ROW);
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
@@ -81,6 +81,7 @@ class DatabaseEnvironmentTest {
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker, jdbcUrl)) {
       postgres.awaitNumber("SELECT sign(epoch) FROM outbox_counter", 1);
       postgres.executeSql("COMMIT PREPARED 'payment'");
+      postgres.resumeStoppedRelay();
 
       assertFinalCounts(1, 1);
     }
@@ -242,6 +243,7 @@ class DatabaseEnvironmentTest {
     postgres.backUpFiles("deleted");
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      postgres.resumeStoppedRelay();
       assertFinalCounts(1, 1);
     }
   }
@@ -259,14 +261,12 @@ class DatabaseEnvironmentTest {
     broker.getClient().openProducer("relay", 0).send(QUEUE, "key", "1".getBytes(UTF_8)).join();
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      postgres.resumeStoppedRelay();
       assertFinalCounts(2, 1);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The row is invisible when the relay detects the copy",
-      withExceptions = AssertionFailedError.class)
   void preparedRowThatACopySentIsHeldWithoutARestart() throws SQLException {
     postgres.executeSql("TRUNCATE outbox_counter; INSERT INTO outbox_counter VALUES (0, 'relay')");
     postgres.executeSql("BEGIN; " + INSERT_ROW + "; PREPARE TRANSACTION 'payment'");
@@ -274,7 +274,10 @@ class DatabaseEnvironmentTest {
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
       postgres.awaitNumber("SELECT sign(epoch) FROM outbox_counter", 1);
+      assertThatThrownBy(postgres::resumeStoppedRelay).hasMessageContaining("lock timeout");
+      postgres.executeSql("ROLLBACK");
       postgres.executeSql("COMMIT PREPARED 'payment'");
+      postgres.resumeStoppedRelay();
 
       assertFinalCounts(1, 1);
     }
@@ -298,6 +301,9 @@ class DatabaseEnvironmentTest {
     }
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      if (isSentByCopy) {
+        postgres.resumeStoppedRelay();
+      }
       assertFinalCounts(isSentByCopy ? 1 : 3, isSentByCopy ? 3 : 0);
     }
   }

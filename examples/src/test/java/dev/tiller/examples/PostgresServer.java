@@ -10,6 +10,7 @@ import dev.tiller.verifier.cluster.Directories;
 import dev.tiller.verifier.cluster.Ports;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -114,6 +115,24 @@ final class PostgresServer implements AutoCloseable {
 
   void awaitNumber(String sql, long expected) {
     await().atMost(TIMEOUT).until(() -> queryNumber(sql), number -> number == expected);
+  }
+
+  void executeFile(String path) throws SQLException {
+    try {
+      executeSql(Files.readString(Path.of(path)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  void awaitRelayStop() {
+    awaitNumber("SELECT count(stop_reason) FROM outbox_counter", 1);
+  }
+
+  /** Waits until the relay has stopped, and resumes it as an operator does. */
+  void resumeStoppedRelay() throws SQLException {
+    awaitRelayStop();
+    executeFile("sql/resume-relay.sql");
   }
 
   /** Asserts that {@code faults.record_durability} has fired, and only in synchronous commits. */
