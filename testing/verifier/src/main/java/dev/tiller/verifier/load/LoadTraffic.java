@@ -107,6 +107,8 @@ public final class LoadTraffic {
   public void startWorkers(int stageIndex, Stage stage) {
     int first = (int) context.part().computeRangeStart(stage.workers());
     int count = (int) context.part().computeRangeEnd(stage.workers()) - first;
+    StageLag lag =
+        new StageLag(context.plan(), stageIndex, context.part(), (double) count / stage.workers());
     for (int offset = 0; offset < count; offset++) {
       LoadClient client = clients.get(workers.size() % clients.size());
       List<String> queueNames =
@@ -124,7 +126,8 @@ public final class LoadTraffic {
               .autoRenew(false)
               .onError(error -> context.errors().recordError("worker", error))
               .startAsync(
-                  new StageHandler(context, client, stageIndex, stage, stalls, random.split())));
+                  new StageHandler(
+                      context, client, stageIndex, stage, lag, stalls, random.split())));
     }
   }
 

@@ -32,6 +32,7 @@ final class StageHandler implements AsyncHandler {
   private final LoadClient client;
   private final int stageIndex;
   private final Stage stage;
+  private final StageLag lag;
   private final StallTracker stalls;
   private final SplittableRandom random;
 
@@ -40,12 +41,14 @@ final class StageHandler implements AsyncHandler {
       LoadClient client,
       int stageIndex,
       Stage stage,
+      StageLag lag,
       StallTracker stalls,
       SplittableRandom random) {
     this.context = context;
     this.client = client;
     this.stageIndex = stageIndex;
     this.stage = stage;
+    this.lag = lag;
     this.stalls = stalls;
     this.random = random;
   }
@@ -55,6 +58,7 @@ final class StageHandler implements AsyncHandler {
     client.recorder().addEvents(Event.DELIVERY, 1);
     long handlerUs = StageBehavior.drawHandlerUs(stage, random);
     if (!StageBehavior.applyRandomFailure(stage, transaction, random)) {
+      handlerUs = lag.extendHandlerUs(handlerUs, context.clock()::getElapsedUs);
       prepareCommit(message, transaction, handlerUs);
     }
     if (handlerUs == 0) {

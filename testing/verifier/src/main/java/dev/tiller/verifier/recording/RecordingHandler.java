@@ -7,7 +7,9 @@ import dev.tiller.verifier.attribution.DeliveryTrace;
 import dev.tiller.verifier.load.MessageFactory;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.load.MessageHeader;
+import dev.tiller.verifier.load.Part;
 import dev.tiller.verifier.load.StageBehavior;
+import dev.tiller.verifier.load.StageLag;
 import dev.tiller.verifier.recording.RecordedEvent.Answer;
 import dev.tiller.verifier.recording.RecordedEvent.CommitCompleted;
 import dev.tiller.verifier.recording.RecordedEvent.CommitInvoked;
@@ -28,12 +30,15 @@ final class RecordingHandler implements AsyncHandler {
   private final ProcessContext context;
   private final int stageIndex;
   private final Stage stage;
+  private final StageLag lag;
   private final SplittableRandom random;
 
-  private RecordingHandler(ProcessContext context, int stageIndex, SplittableRandom random) {
+  private RecordingHandler(
+      ProcessContext context, int stageIndex, StageLag lag, SplittableRandom random) {
     this.context = context;
     this.stageIndex = stageIndex;
     this.stage = context.run().getWorkload().stages().get(stageIndex);
+    this.lag = lag;
     this.random = random;
   }
 
@@ -49,6 +54,9 @@ final class RecordingHandler implements AsyncHandler {
       Stage stage = stages.get(stageIndex);
       int workerCount =
           (stage.workers() + plan.options().processCount() - 1) / plan.options().processCount();
+      StageLag lag =
+          new StageLag(
+              plan.getLoad(), stageIndex, Part.WHOLE_RUN, 1.0 / plan.options().processCount());
       for (int worker = 0; worker < workerCount; worker++) {
         List<String> queueNames =
             context
@@ -64,7 +72,7 @@ final class RecordingHandler implements AsyncHandler {
             .leaseDuration(plan.computeLeaseDuration(stage))
             .autoRenew(false)
             .onError(error -> context.run().errors().recordError("worker", error))
-            .startAsync(new RecordingHandler(context, stageIndex, random.split()));
+            .startAsync(new RecordingHandler(context, stageIndex, lag, random.split()));
       }
     }
   }
@@ -72,9 +80,14 @@ final class RecordingHandler implements AsyncHandler {
   @Override
   public CompletionStage<?> handle(ReceivedMessage message, Transaction transaction) {
     long handlerUs = StageBehavior.drawHandlerUs(stage, random);
+    long stateId = StateBytes.decodeStateId(transaction.getState(), stage.stateBytes());
+    boolean fails = StageBehavior.applyRandomFailure(stage, transaction, random);
+    if (!fails) {
+      handlerUs = lag.extendHandlerUs(handlerUs, context.plan()::computeElapsedUs);
+    }
     byte[] body = message.body();
     MessageHeader header = MessageHeader.readFrom(body);
-    Delivered delivery = describeDelivery(message, body, header, transaction, handlerUs);
+    Delivered delivery = describeDelivery(message, body, header, stateId, handlerUs);
     DeliveryTrace trace =
         context
             .run()
@@ -86,7 +99,7 @@ final class RecordingHandler implements AsyncHandler {
                 handlerUs);
     context.history().appendEvent(delivery);
     context.history().appendEvent(new Traced(delivery.deliveryId(), trace));
-    if (!StageBehavior.applyRandomFailure(stage, transaction, random)) {
+    if (!fails) {
       prepareCommit(delivery, trace, message.key() != null, transaction);
     }
     return handlerUs == 0
@@ -95,11 +108,7 @@ final class RecordingHandler implements AsyncHandler {
   }
 
   private Delivered describeDelivery(
-      ReceivedMessage message,
-      byte[] body,
-      MessageHeader header,
-      Transaction transaction,
-      long handlerUs) {
+      ReceivedMessage message, byte[] body, MessageHeader header, long stateId, long handlerUs) {
     long address = MessageFactory.parseAddress(stageIndex, message);
     long deliverableUs =
         message.attempt() == 1 ? header.createdMs() * 1000L : context.plan().computeElapsedUs();
@@ -107,7 +116,7 @@ final class RecordingHandler implements AsyncHandler {
         context.allocateId(),
         Item.ofMessage(address, header.messageId(), body, body.length),
         message.fencingToken(),
-        StateBytes.decodeStateId(transaction.getState(), stage.stateBytes()),
+        stateId,
         header.scheduledUs(),
         Math.max(0, deliverableUs) + handlerUs);
   }

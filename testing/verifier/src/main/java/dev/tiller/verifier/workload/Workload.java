@@ -66,6 +66,7 @@ public record Workload(
       int concurrency,
       int leaseMs,
       HandlerTime handlerTime,
+      int lagMs,
       int stateBytes,
       int outputs,
       boolean rekey,

@@ -34,6 +34,7 @@ public final class WorkloadParser {
   private static final double MAX_ZIPF = 10;
   private static final int MAX_CLIENT_COUNT = 1_000_000;
   private static final long MAX_BACKLOG_MESSAGES = 100_000_000_000L;
+  private static final int MAX_LAG_MS = 86_400_000;
   private static final double MAX_HANDLER_MS = 3_600_000;
 
   private WorkloadParser() {}
@@ -138,6 +139,7 @@ public final class WorkloadParser {
             "concurrency",
             "lease_ms",
             "handler_ms",
+            "lag_ms",
             "state_bytes",
             "outputs",
             "rekey",
@@ -167,6 +169,7 @@ public final class WorkloadParser {
             fields.getInt("concurrency", 1, Limits.MAX_CREDIT),
             fields.getInt("lease_ms", Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS),
             parseHandlerTime(fields.getObject("handler_ms", "p50", "p99")),
+            fields.hasField("lag_ms") ? fields.getInt("lag_ms", 0, MAX_LAG_MS) : 0,
             fields.getInt("state_bytes", 0, Limits.MAX_STATE_BYTES),
             fields.getInt("outputs", 0, Limits.MAX_OUTPUTS_PER_COMMIT),
             fields.getBoolean("rekey"),

@@ -28,7 +28,7 @@ class WorkloadParserTest {
     assertThat(workload.bursts()).containsExactly(new Burst(60, 5, 1.5));
     assertThat(workload.producers()).isEqualTo(new Producers(2000, 0.1, 200, 0.01));
     assertThat(workload.stages().get(0))
-        .isEqualTo(new Stage(250, 16, 10_000, new HandlerTime(3, 20), 256, 1, true, 0.001, 0));
+        .isEqualTo(new Stage(250, 16, 10_000, new HandlerTime(3, 20), 0, 256, 1, true, 0.001, 0));
   }
 
   @Test

@@ -1,0 +1,44 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.verifier.workload.Workload.Stage;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Keeps one process's workers of a stage {@code lag_ms} behind their input. Thread-safe. */
+public final class StageLag {
+  private final ScheduleCursor cursor;
+
+  /** The sum of the lags up to this stage, or 0 if this stage has none. */
+  private final long totalLagUs;
+
+  private boolean started;
+
+  /** Creates the lag of the workers that handle {@code trafficShare} of the stage's messages. */
+  public StageLag(LoadPlan plan, int stageIndex, Part part, double trafficShare) {
+    List<Stage> earlierStages = plan.workload().stages().subList(0, stageIndex);
+    long lagMs = plan.workload().stages().get(stageIndex).lagMs();
+    long earlierLagMs = earlierStages.stream().mapToLong(Stage::lagMs).sum();
+    long fanOut = earlierStages.stream().mapToLong(Stage::outputs).reduce(1, Math::multiplyExact);
+    totalLagUs = lagMs == 0 ? 0 : 1000 * (earlierLagMs + lagMs);
+    cursor = new ScheduleCursor(plan.schedule(), part, trafficShare * fanOut);
+  }
+
+  /** Returns the duration of the next handler that commits, which is at least {@code handlerUs}. */
+  public long extendHandlerUs(long handlerUs, LongSupplier elapsedUs) {
+    return totalLagUs == 0 ? handlerUs : Math.max(handlerUs, takeDelayUs(elapsedUs.getAsLong()));
+  }
+
+  private synchronized long takeDelayUs(long nowUs) {
+    // A process that replaces a killed one must not handle its predecessor's share at once.
+    while (!started && cursor.hasSend() && cursor.getScheduledUs() + totalLagUs < nowUs) {
+      cursor.advanceBy(1);
+    }
+    started = true;
+    if (!cursor.hasSend()) {
+      return 0;
+    }
+    long endUs = cursor.getScheduledUs() + totalLagUs;
+    cursor.advanceBy(1);
+    return endUs - nowUs;
+  }
+}
