@@ -3,6 +3,7 @@ import { inspect } from "node:util";
 export const ERROR_CODES = [
   "CONFLICT",
   "FENCED_EPOCH",
+  "IDEMPOTENCY_KEY_EXPIRED",
   "INVALID_REQUEST",
   "LEASE_EXPIRED",
   "NOT_FOUND",

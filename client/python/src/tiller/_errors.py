@@ -5,6 +5,7 @@ from typing import Literal, get_args
 ErrorCode = Literal[
     "CONFLICT",
     "FENCED_EPOCH",
+    "IDEMPOTENCY_KEY_EXPIRED",
     "INVALID_REQUEST",
     "LEASE_EXPIRED",
     "NOT_FOUND",

@@ -31,6 +31,11 @@ public enum ErrorCode {
    * renewal or nack also gets this code after a successful commit.
    */
   LEASE_EXPIRED,
+  /**
+   * The queue has trimmed its records from the creation time of an idempotent send. This call
+   * stored nothing, but an earlier call with the same idempotency key may have.
+   */
+  IDEMPOTENCY_KEY_EXPIRED,
   /** The token is missing, unknown or revoked. */
   UNAUTHENTICATED,
   /** The token lacks a right that the operation needs. */
@@ -41,7 +46,10 @@ public enum ErrorCode {
   UNSUPPORTED_VERSION,
   /** The broker, token, producer or key of an administrative operation does not exist. */
   NOT_FOUND,
-  /** An administrative operation conflicts with the current state. */
+  /**
+   * An administrative operation conflicts with the current state, or an idempotency key was used
+   * for other content.
+   */
   CONFLICT,
   /** An HTTP request lacks its guard against late copies. This client always sends the guard. */
   GUARD_REQUIRED

@@ -1,9 +1,11 @@
 package dev.tiller.client;
 
 import dev.tiller.client.admin.AdminClient;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a Tiller cluster. It is thread-safe; share one in a process. It has one I/O
@@ -44,6 +46,30 @@ public interface TillerClient extends GracefulCloseable {
    * Opens an anonymous producer, without blocking. Its retries are deduplicated while it is open.
    */
   Producer openProducer();
+
+  /**
+   * Stores a message unless its queue has stored one with the same key and {@code idempotencyKey}
+   * within the queue's idempotency window. It needs no producer, so any process can repeat it. It
+   * blocks only while the send buffer is full, and retries until {@link
+   * ClientBuilder#requestTimeout}. Concurrent calls have no order.
+   *
+   * <p>The future fails with {@link ErrorCode#CONFLICT} if the earlier message had other content.
+   *
+   * @param idempotencyKey 1 to 256 bytes of UTF-8
+   */
+  default CompletableFuture<IdempotentReceipt> sendIdempotent(
+      Message message, String idempotencyKey) {
+    return sendIdempotent(message, idempotencyKey, null);
+  }
+
+  /**
+   * Does {@link #sendIdempotent(Message, String)}, and stores no second copy even after the window:
+   * a repeat whose record may have been trimmed gets {@link ErrorCode#IDEMPOTENCY_KEY_EXPIRED}.
+   *
+   * @param createdAt a time that is equal in all repeats, such as that of the order; null is now
+   */
+  CompletableFuture<IdempotentReceipt> sendIdempotent(
+      Message message, String idempotencyKey, @Nullable Instant createdAt);
 
   /**
    * Looks up a queue as a send does, and caches the result. The future fails with {@link

@@ -36,6 +36,7 @@ final class QueueFormats {
         .addRow(
             "State TTL:",
             queue.stateTtl().isZero() ? "unlimited" : Durations.formatExact(queue.stateTtl()))
+        .addRow("Idempotency window:", Durations.formatExact(queue.idempotencyWindow()))
         .addRow("Protected:", queue.deletionProtection() ? "from deletion and purges" : "no")
         .addRow("Shards:", queue.shardCount());
   }

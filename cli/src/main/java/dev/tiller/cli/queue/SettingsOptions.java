@@ -73,6 +73,13 @@ final class SettingsOptions {
       description = "Refuse to delete or purge the queue.")
   private @Nullable Boolean deletionProtection;
 
+  @Option(
+      names = "--idempotency-window",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "Recognize the repeat of an idempotent send for this long.")
+  private @Nullable Duration idempotencyWindow;
+
   QueueOptions toQueueOptions() {
     return new QueueOptions(
         leaseDuration,
@@ -84,6 +91,7 @@ final class SettingsOptions {
         deadLetterQueue,
         expectedRate,
         stateTtl,
-        deletionProtection);
+        deletionProtection,
+        idempotencyWindow);
   }
 }

@@ -25,6 +25,7 @@ public record QueueInfo(
     int expectedRate,
     Duration stateTtl,
     boolean deletionProtection,
+    Duration idempotencyWindow,
     Instant createdAt,
     int shardCount,
     boolean created) {}

@@ -1,6 +1,7 @@
 package dev.tiller.client.admin;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateTtl how long a key without messages keeps its state after its last commit; zero is
  *     unlimited
  * @param deletionProtection whether deleting and purging the queue are refused
+ * @param idempotencyWindow how long the queue recognizes the repeat of an idempotent send
  */
 public record QueueOptions(
     @Nullable Duration leaseDuration,
@@ -31,158 +33,110 @@ public record QueueOptions(
     @Nullable String deadLetterQueue,
     @Nullable Integer expectedRate,
     @Nullable Duration stateTtl,
-    @Nullable Boolean deletionProtection) {
+    @Nullable Boolean deletionProtection,
+    @Nullable Duration idempotencyWindow) {
   /** Sets nothing. */
-  public static final QueueOptions DEFAULT =
-      new QueueOptions(null, null, null, null, null, null, null, null, null, null);
+  public static final QueueOptions DEFAULT = new Draft().toOptions();
 
   /** Returns a copy that sets {@code leaseDuration}. */
   public QueueOptions withLeaseDuration(Duration leaseDuration) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.leaseDuration = leaseDuration);
   }
 
   /** Returns a copy that sets {@code maxAttempts}. */
   public QueueOptions withMaxAttempts(int maxAttempts) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.maxAttempts = maxAttempts);
   }
 
   /** Returns a copy that sets {@code retryBackoff}. */
   public QueueOptions withRetryBackoff(Duration retryBackoff) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.retryBackoff = retryBackoff);
   }
 
   /** Returns a copy that sets {@code maxRetryBackoff}. */
   public QueueOptions withMaxRetryBackoff(Duration maxRetryBackoff) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.maxRetryBackoff = maxRetryBackoff);
   }
 
   /** Returns a copy that sets {@code maxHoldTime}. */
   public QueueOptions withMaxHoldTime(Duration maxHoldTime) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.maxHoldTime = maxHoldTime);
   }
 
   /** Returns a copy that sets {@code maxDepth}. */
   public QueueOptions withMaxDepth(long maxDepth) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.maxDepth = maxDepth);
   }
 
   /** Returns a copy that sets {@code deadLetterQueue}. */
   public QueueOptions withDeadLetterQueue(String deadLetterQueue) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.deadLetterQueue = deadLetterQueue);
   }
 
   /** Returns a copy that sets {@code expectedRate}. */
   public QueueOptions withExpectedRate(int expectedRate) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.expectedRate = expectedRate);
   }
 
   /** Returns a copy that sets {@code stateTtl}. */
   public QueueOptions withStateTtl(Duration stateTtl) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.stateTtl = stateTtl);
   }
 
   /** Returns a copy that sets {@code deletionProtection}. */
   public QueueOptions withDeletionProtection(boolean deletionProtection) {
-    return new QueueOptions(
-        leaseDuration,
-        maxAttempts,
-        retryBackoff,
-        maxRetryBackoff,
-        maxHoldTime,
-        maxDepth,
-        deadLetterQueue,
-        expectedRate,
-        stateTtl,
-        deletionProtection);
+    return copyWith(draft -> draft.deletionProtection = deletionProtection);
+  }
+
+  /** Returns a copy that sets {@code idempotencyWindow}. */
+  public QueueOptions withIdempotencyWindow(Duration idempotencyWindow) {
+    return copyWith(draft -> draft.idempotencyWindow = idempotencyWindow);
+  }
+
+  private QueueOptions copyWith(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    draft.leaseDuration = leaseDuration;
+    draft.maxAttempts = maxAttempts;
+    draft.retryBackoff = retryBackoff;
+    draft.maxRetryBackoff = maxRetryBackoff;
+    draft.maxHoldTime = maxHoldTime;
+    draft.maxDepth = maxDepth;
+    draft.deadLetterQueue = deadLetterQueue;
+    draft.expectedRate = expectedRate;
+    draft.stateTtl = stateTtl;
+    draft.deletionProtection = deletionProtection;
+    draft.idempotencyWindow = idempotencyWindow;
+    change.accept(draft);
+    return draft.toOptions();
+  }
+
+  /** A mutable copy of the components. */
+  private static final class Draft {
+    @Nullable Duration leaseDuration;
+    @Nullable Integer maxAttempts;
+    @Nullable Duration retryBackoff;
+    @Nullable Duration maxRetryBackoff;
+    @Nullable Duration maxHoldTime;
+    @Nullable Long maxDepth;
+    @Nullable String deadLetterQueue;
+    @Nullable Integer expectedRate;
+    @Nullable Duration stateTtl;
+    @Nullable Boolean deletionProtection;
+    @Nullable Duration idempotencyWindow;
+
+    QueueOptions toOptions() {
+      return new QueueOptions(
+          leaseDuration,
+          maxAttempts,
+          retryBackoff,
+          maxRetryBackoff,
+          maxHoldTime,
+          maxDepth,
+          deadLetterQueue,
+          expectedRate,
+          stateTtl,
+          deletionProtection,
+          idempotencyWindow);
+    }
   }
 }

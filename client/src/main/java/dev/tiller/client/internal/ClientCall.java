@@ -51,6 +51,7 @@ public final class ClientCall<T> implements Resource {
   private boolean ended;
   private @Nullable String queue;
   private Runnable closingListener = () -> {};
+  private Runnable cleanup = () -> {};
 
   /** Names the missing destination, which the shard knows only by its ID. */
   private @Nullable TillerException missingQueueFailure;
@@ -68,8 +69,16 @@ public final class ClientCall<T> implements Resource {
   /** Runs {@code firstStep} on the loop. */
   public static <T> CompletableFuture<T> start(
       ClientContext context, Consumer<ClientCall<T>> firstStep) {
+    return start(context, firstStep, () -> {});
+  }
+
+  /** Also runs {@code cleanup} once, on any thread, when the operation ends. */
+  public static <T> CompletableFuture<T> start(
+      ClientContext context, Consumer<ClientCall<T>> firstStep, Runnable cleanup) {
     ClientCall<T> operation = new ClientCall<>(context);
+    operation.cleanup = cleanup;
     if (!context.tryExecute(() -> operation.runFirstStep(firstStep))) {
+      operation.runCleanup();
       operation.future.completeExceptionally(Errors.createClosed("client"));
     }
     return operation.future;
@@ -181,8 +190,14 @@ public final class ClientCall<T> implements Resource {
     endOperation(() -> future.cancel(false));
   }
 
+  private void runCleanup() {
+    cleanup.run();
+    cleanup = () -> {};
+  }
+
   private void endOperation(Runnable completion) {
     ended = true;
+    runCleanup();
     context.executeCallback(
         retention.hasBudget() ? () -> retention.runCompletion(completion) : completion);
     context.getResources().unregister(this);
@@ -242,13 +257,22 @@ public final class ClientCall<T> implements Resource {
   }
 
   public void callKey(long routeKey, RequestBody body, RetryingRequest.Callback callback) {
-    context
-        .getRouter()
-        .callKey(
-            routeKey,
-            body,
-            getRemainingMs(),
-            retention.hasBudget() ? new BudgetedCallback(routeKey, callback) : callback);
+    context.getRouter().callKey(routeKey, body, getRemainingMs(), limitRetries(routeKey, callback));
+  }
+
+  /** Wraps {@code callback} so that a proxy's request retries only within its budget. */
+  public RetryingRequest.Callback limitRetries(long routeKey, RetryingRequest.Callback callback) {
+    return retention.hasBudget() ? new BudgetedCallback(routeKey, callback) : callback;
+  }
+
+  /** Records that a request with an effect is about to start. */
+  public void markAsWrite() {
+    mayHaveEffect = true;
+  }
+
+  /** Sets the queue that the operation's failure names. */
+  public void setQueue(String name) {
+    queue = name;
   }
 
   /**
@@ -383,6 +407,7 @@ public final class ClientCall<T> implements Resource {
   /** Runs a step, since an operation that was aborted as not applied must not start a request. */
   public void runUnlessFinished(Runnable step) {
     if (ended || future.isDone()) {
+      runCleanup();
       context.getResources().unregister(this);
       return;
     }

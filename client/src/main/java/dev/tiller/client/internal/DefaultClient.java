@@ -1,7 +1,9 @@
 package dev.tiller.client.internal;
 
+import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Interceptor;
 import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.Producer;
 import dev.tiller.client.TillerClient;
@@ -12,13 +14,16 @@ import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.client.internal.producer.AbstractProducer;
 import dev.tiller.client.internal.producer.AnonymousProducer;
 import dev.tiller.client.internal.producer.DefaultNamedProducer;
+import dev.tiller.client.internal.producer.IdempotentSender;
 import dev.tiller.client.internal.producer.SendBuffer;
 import dev.tiller.client.internal.worker.DefaultWorkerBuilder;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.OpenSession;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the parts of a client together. It is deterministic given its environment. */
 public final class DefaultClient extends ClosingResource implements TillerClient {
@@ -29,6 +34,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
 
   private final SendBuffer sendBuffer;
   private final DefaultLowLevelClient lowLevelClient;
+  private final IdempotentSender idempotentSender;
   private final AdminClient adminClient;
   private boolean closing;
 
@@ -47,6 +53,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     super(context);
     sendBuffer = new SendBuffer(context);
     lowLevelClient = new DefaultLowLevelClient(context);
+    idempotentSender = new IdempotentSender(context, sendBuffer, lowLevelClient.getAdmission());
     adminClient = new DefaultAdminClient(context);
     context.getLoop().execute(this::refreshRouting);
   }
@@ -73,6 +80,16 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   @Override
   public Producer openProducer() {
     return registerProducer(new AnonymousProducer(context, sendBuffer));
+  }
+
+  @Override
+  public CompletableFuture<IdempotentReceipt> sendIdempotent(
+      Message message, String idempotencyKey, @Nullable Instant createdAt) {
+    return idempotentSender.sendMessage(message, idempotencyKey, createdAt);
+  }
+
+  public IdempotentSender getIdempotentSender() {
+    return idempotentSender;
   }
 
   @Override

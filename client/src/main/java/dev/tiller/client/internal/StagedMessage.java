@@ -60,7 +60,7 @@ public record StagedMessage(String queue, MessageView content) {
   }
 
   /** Encoding would replace an unpaired surrogate by "?", so two keys would share one state. */
-  private static String checkText(String subject, @Nullable String text) {
+  public static String checkText(String subject, @Nullable String text) {
     if (text == null) {
       throw new TillerException(ErrorCode.INVALID_REQUEST, subject + " must not be null");
     }

@@ -1,6 +1,7 @@
 package dev.tiller.client.proxy;
 
 import dev.tiller.client.Delivery;
+import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.internal.ClientCall;
@@ -139,6 +140,16 @@ public final class ClientGroup implements AutoCloseable {
     return ClientCall.start(
         ((DefaultClient) client).getContext(),
         operation -> operation.requireFeatureLevel(level, feature, () -> operation.complete(null)));
+  }
+
+  /**
+   * Makes idempotent sends without blocking, and returns one receipt for each: of one message, or
+   * of up to ten with the same queue and key. Those that are no duplicates are admitted together
+   * and stored in order. A refusal means that this call stored none.
+   */
+  public static CompletableFuture<List<IdempotentReceipt>> sendIdempotent(
+      TillerClient client, List<IdempotentMessage> messages) {
+    return ((DefaultClient) client).getIdempotentSender().sendMessages(messages);
   }
 
   private static DefaultLowLevelClient getOperations(TillerClient client) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.IdempotentSends;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.FailureCode;
@@ -30,6 +31,8 @@ import dev.tiller.queue.enqueue.TransferReceiver;
 import dev.tiller.queue.expiry.KeyActivity;
 import dev.tiller.queue.expiry.StateSweepScheduler;
 import dev.tiller.queue.expiry.StateSweeper;
+import dev.tiller.queue.idempotency.IdempotentSendHandler;
+import dev.tiller.queue.idempotency.RecordTrimmer;
 import dev.tiller.queue.lease.CommitHandler;
 import dev.tiller.queue.lease.CommitWriter;
 import dev.tiller.queue.lease.DeadLetterMover;
@@ -75,6 +78,7 @@ final class QueueShard implements KeyListener {
   private final LegacyDelayBarrier legacyDelays;
   private final TransferReceiver transferReceiver;
   private final Producers producers;
+  private final IdempotentSendHandler idempotentSends;
   private final LeaseTable leases;
   private final IsolationLocks isolationLocks;
   private final CommitWriter commitWriter;
@@ -105,6 +109,9 @@ final class QueueShard implements KeyListener {
         new TransferReceiver(
             runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
     producers = new Producers(runtime, metadata, outbox, writer, admission);
+    RecordTrimmer recordTrimmer = new RecordTrimmer(runtime, metadata);
+    idempotentSends =
+        new IdempotentSendHandler(runtime, metadata, writer, admission, recordTrimmer);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     LeaseHandler leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
@@ -133,6 +140,7 @@ final class QueueShard implements KeyListener {
     components.add(admission);
     components.add(deadLetterMover);
     components.add(stateSweeps);
+    components.add(recordTrimmer);
     components.add(new QueueStatistics(runtime, keys, outbox, subscriptions));
     components.add(new MessagePeeker(runtime, keys, holds, outbox));
     components.add(
@@ -194,7 +202,11 @@ final class QueueShard implements KeyListener {
   }
 
   void handleSend(Call call, boolean throttled, Runnable onReleased) {
-    producers.sendHandler.onSend(call, throttled, onReleased);
+    if (IdempotentSends.isIdempotent(call.getSend())) {
+      idempotentSends.onSend(call, throttled, onReleased);
+    } else {
+      producers.sendHandler.onSend(call, throttled, onReleased);
+    }
   }
 
   /** Handles any call but a send. */

@@ -6,8 +6,10 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.routing.ShardRouter;
@@ -190,6 +192,15 @@ final class TestCluster {
     TestProducer producer =
         new TestProducer(this, SessionId.newBuilder().setRouteKey(getRouteKey(queueId, key)));
     assertThat(producer.send(1, messages).getFinalResponse().hasSend()).isTrue();
+  }
+
+  RecordingCall sendIdempotent(OutgoingMessage.Builder... messages) {
+    List<MessageView> views =
+        Arrays.stream(messages).map(message -> MessageView.copyOf(message.build())).toList();
+    return submitRequest(
+        messages[0].getRouteKey(),
+        new SendView(views, SessionId.getDefaultInstance(), 0, 1, 0),
+        TestPrincipal.ADMIN);
   }
 
   /** Saves one message, whose body is its key, for each of {@code keyCount} keys. */

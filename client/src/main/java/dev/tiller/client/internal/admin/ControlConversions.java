@@ -9,6 +9,8 @@ import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import dev.tiller.client.internal.Errors;
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.IdempotentSends;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.BrokerReport;
@@ -60,10 +62,22 @@ final class ControlConversions {
     if (options.stateTtl() != null) {
       changes.setStateTtlMs(Errors.toCheckedMs("state_ttl_ms", options.stateTtl(), Long.MAX_VALUE));
     }
+    if (options.idempotencyWindow() != null) {
+      changes.setIdempotencyWindowMs(
+          Errors.toCheckedMs("idempotency_window_ms", options.idempotencyWindow(), Long.MAX_VALUE));
+    }
     if (options.deletionProtection() != null) {
       changes.setDeletionProtection(options.deletionProtection());
     }
     return changes.build();
+  }
+
+  /** Returns the feature level without which a controller may ignore some of {@code changes}. */
+  static int getRequiredLevel(QueueChanges changes) {
+    return changes.hasIdempotencyWindowMs()
+            && changes.getIdempotencyWindowMs() != IdempotentSends.DEFAULT_WINDOW_MS
+        ? FeatureLevel.V4
+        : FeatureLevel.V3;
   }
 
   static QueueInfo toQueueInfo(QueueEntry entry) {
@@ -81,6 +95,7 @@ final class ControlConversions {
         entry.getExpectedSendsPerS(),
         Duration.ofMillis(settings.getStateTtlMs()),
         settings.getDeletionProtection(),
+        Duration.ofMillis(IdempotentSends.getWindowMs(settings)),
         Instant.ofEpochMilli(entry.getCreatedAtMs()),
         entry.getShardCount(),
         entry.getCreated());

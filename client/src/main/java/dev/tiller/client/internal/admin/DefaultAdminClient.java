@@ -17,6 +17,7 @@ import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.routing.ConnectionPool;
@@ -338,6 +339,8 @@ public final class DefaultAdminClient implements AdminClient {
                   .setMode(mode)
                   .setChanges(ControlConversions.toChanges(options));
           return writeController(
+              ControlConversions.getRequiredLevel(request.getChanges()),
+              "a setting of this queue",
               ControllerRequest.newBuilder().setPutQueue(request),
               response -> {
                 context.getQueues().invalidateName(name);
@@ -392,14 +395,28 @@ public final class DefaultAdminClient implements AdminClient {
   /** Runs a request that has an effect. */
   public <T> CompletableFuture<T> writeController(
       ControllerRequest.Builder request, Function<ControllerResponse, @Nullable T> converter) {
+    return writeController(FeatureLevel.V3, "", request, converter);
+  }
+
+  /** Does the same for a request with fields that need {@code featureLevel}. */
+  <T> CompletableFuture<T> writeController(
+      int featureLevel,
+      String feature,
+      ControllerRequest.Builder request,
+      Function<ControllerResponse, @Nullable T> converter) {
     return ClientCall.start(
         context,
         operation ->
-            callController(
-                operation,
-                request,
-                operation.afterWrite(
-                    response -> operation.complete(converter.apply(response.getController())))));
+            operation.requireFeatureLevel(
+                featureLevel,
+                feature,
+                () ->
+                    callController(
+                        operation,
+                        request,
+                        operation.afterWrite(
+                            response ->
+                                operation.complete(converter.apply(response.getController()))))));
   }
 
   private <T> CompletableFuture<T> readBroker(

@@ -61,6 +61,10 @@ public final class DefaultLowLevelClient implements LowLevelClient {
     admission = new DestinationAdmission(context);
   }
 
+  public DestinationAdmission getAdmission() {
+    return admission;
+  }
+
   /** Opens a producer name, and converts the result on the loop. */
   public <T> CompletableFuture<T> openSession(
       String name, OpenSession.Builder open, Function<SessionOpened, T> converter) {

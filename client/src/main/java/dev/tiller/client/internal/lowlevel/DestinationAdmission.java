@@ -22,7 +22,7 @@ import java.util.Set;
  * pressure, an operation also needs retry memory unless all its shards answer a probe. Owned by the
  * loop.
  */
-final class DestinationAdmission {
+public final class DestinationAdmission {
   private static final int UNKNOWN_SHARD_ID = -1;
   private static final long REFRESH_INTERVAL_MS = 1000;
 
@@ -36,7 +36,7 @@ final class DestinationAdmission {
   }
 
   /** Fails {@code operation}, or runs {@code submit}, which sends it to {@code routeKey}. */
-  void admitOperation(
+  public void admitOperation(
       ClientCall<?> operation, long routeKey, List<MessageView> messages, Runnable submit) {
     ResponseBudget budget = operation.getRetention().findBudget();
     if (budget != null && !tryChargeDestinations(operation, budget, messages)) {

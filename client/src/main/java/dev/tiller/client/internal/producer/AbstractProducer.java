@@ -83,7 +83,7 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   final CompletableFuture<SendReceipt> submitSend(Message message, long sequence) {
     PendingSend send;
     try {
-      StagedMessage staged = StagedMessage.copyOf(interceptMessage(message));
+      StagedMessage staged = StagedMessage.copyOf(interceptMessage(context, message));
       send =
           new PendingSend(
               staged,
@@ -146,7 +146,7 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     markClosed();
   }
 
-  private Message interceptMessage(Message message) {
+  static Message interceptMessage(ClientContext context, Message message) {
     try {
       return Objects.requireNonNull(
           context.getInterceptor().onSend(message), "onSend returned null");

@@ -8,6 +8,7 @@ import dev.tiller.controller.metadata.InitialMetadata;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.IdempotentSends;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
@@ -297,7 +298,7 @@ final class QueueCatalog {
     return updated.build();
   }
 
-  private static QueueSettings.Builder mergeSettings(QueueSettings current, QueueChanges changes) {
+  private QueueSettings.Builder mergeSettings(QueueSettings current, QueueChanges changes) {
     QueueSettings.Builder merged = current.toBuilder();
     if (changes.hasLeaseMs()) {
       merged.setLeaseMs(changes.getLeaseMs());
@@ -326,7 +327,21 @@ final class QueueCatalog {
     if (changes.hasDeletionProtection()) {
       merged.setDeletionProtection(changes.getDeletionProtection());
     }
+    if (changes.hasIdempotencyWindowMs()) {
+      merged.setIdempotencyWindowMs(toStoredWindowMs(changes.getIdempotencyWindowMs()));
+    }
     return merged;
+  }
+
+  /** The default is stored as 0, which needs no feature level. */
+  private long toStoredWindowMs(long windowMs) {
+    if (windowMs == IdempotentSends.DEFAULT_WINDOW_MS) {
+      return 0;
+    }
+    RefusalException.throwIfPresent(IdempotentSends.checkWindow(windowMs));
+    RefusalException.throwIfPresent(
+        metadata.checkFeatureLevel(FeatureLevel.V4, "idempotency_window_ms"));
+    return windowMs;
   }
 
   private static void checkSettings(QueueSettings.Builder merged) {

@@ -253,6 +253,7 @@ final class RequestBodies {
             case "max_retry_backoff_ms" -> options.withMaxRetryBackoff(input.readMilliseconds());
             case "max_hold_ms" -> options.withMaxHoldTime(input.readMilliseconds());
             case "state_ttl_ms" -> options.withStateTtl(input.readMilliseconds());
+            case "idempotency_window_ms" -> options.withIdempotencyWindow(input.readMilliseconds());
             case "deletion_protection" -> options.withDeletionProtection(input.readBoolean());
             case "max_depth" -> options.withMaxDepth(input.readLong());
             case "dead_letter_queue" -> options.withDeadLetterQueue(input.readText());
@@ -261,7 +262,7 @@ final class RequestBodies {
                 throw input.createUnknownFieldError(
                     "lease_ms, max_attempts, retry_backoff_ms, max_retry_backoff_ms, max_hold_ms,"
                         + " max_depth, dead_letter_queue, expected_sends_per_s, state_ttl_ms,"
-                        + " deletion_protection");
+                        + " deletion_protection, idempotency_window_ms");
           };
     }
     return options;

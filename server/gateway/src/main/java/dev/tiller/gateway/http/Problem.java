@@ -60,7 +60,13 @@ public record Problem(String type, String title, int status, ErrorCode code, Str
       case UNAUTHENTICATED -> 401;
       case PERMISSION_DENIED -> 403;
       case QUEUE_NOT_FOUND, NOT_FOUND -> 404;
-      case FENCED_EPOCH, SEQUENCE_GAP, SESSION_EXPIRED, LEASE_EXPIRED, CONFLICT, QUOTA_EXCEEDED ->
+      case FENCED_EPOCH,
+          SEQUENCE_GAP,
+          SESSION_EXPIRED,
+          LEASE_EXPIRED,
+          IDEMPOTENCY_KEY_EXPIRED,
+          CONFLICT,
+          QUOTA_EXCEEDED ->
           409;
       case TOO_LARGE -> 413;
       case GUARD_REQUIRED -> 428;

@@ -75,6 +75,7 @@ public final class JsonOutput {
         .put("expected_sends_per_s", queue.expectedRate())
         .put("state_ttl_ms", queue.stateTtl().toMillis())
         .put("deletion_protection", queue.deletionProtection())
+        .put("idempotency_window_ms", queue.idempotencyWindow().toMillis())
         .put("shard_count", queue.shardCount())
         .put("created_at", queue.createdAt().toString());
   }

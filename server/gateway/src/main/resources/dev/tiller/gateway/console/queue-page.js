@@ -68,6 +68,7 @@ function renderSettings(queue) {
     "Maximum depth": () => (queue.max_depth ? formatNumber(queue.max_depth) : "unlimited"),
     "Dead-letter queue": () => (queue.dead_letter_queue ? createQueueLink(queue.dead_letter_queue) : "none"),
     "State TTL": () => (queue.state_ttl_ms ? formatDuration(queue.state_ttl_ms) : "unlimited"),
+    "Idempotency window": () => formatDuration(queue.idempotency_window_ms),
     "Deletion protection": () => (queue.deletion_protection ? "on" : "off"),
     Shards: () => queue.shard_count,
   });

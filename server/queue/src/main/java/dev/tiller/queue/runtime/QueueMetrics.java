@@ -14,6 +14,9 @@ public final class QueueMetrics {
   public final Counter storedMessages;
   public final Counter committedMessages;
   public final Counter duplicateMessages;
+  public final Counter idempotencyConflicts;
+  public final Counter expiredIdempotencyKeys;
+  public final Counter trimmedIdempotencyRecords;
   public final Counter deadLetteredMessages;
   public final Counter redeliveries;
   public final Counter expiredLeases;
@@ -49,6 +52,9 @@ public final class QueueMetrics {
     storedMessages = registry.counter("tiller.messages.stored");
     committedMessages = registry.counter("tiller.messages.committed");
     duplicateMessages = registry.counter("tiller.messages.duplicate");
+    idempotencyConflicts = registry.counter("tiller.idempotency.conflicts");
+    expiredIdempotencyKeys = registry.counter("tiller.idempotency.keys.expired");
+    trimmedIdempotencyRecords = registry.counter("tiller.idempotency.records.trimmed");
     deadLetteredMessages = registry.counter("tiller.messages.dead.lettered");
     redeliveries = registry.counter("tiller.redeliveries");
     expiredLeases = registry.counter("tiller.leases.expired");

@@ -34,6 +34,7 @@ public final class Workload {
   private final RemovalHistory removals;
   private final RevocationActor revocation;
   private final boolean usesStateTtl;
+  private @Nullable IdempotentActor idempotentActor;
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
 
   /** The seeds of each started client, and the brokers in all routing responses to it. */
@@ -72,6 +73,12 @@ public final class Workload {
       cluster.awaitResult(
           cluster.getAdmin().createQueue(DeletionActor.SOURCE_QUEUE, RemovalActor.OPTIONS));
       new DeletionActor(cluster, traffic, monitor, createOperatorClient()).startSteps();
+    }
+    if (scheduler.drawChance(0.4)) {
+      cluster.awaitResult(
+          cluster.getAdmin().createQueue(IdempotentActor.QUEUE, RemovalActor.OPTIONS));
+      idempotentActor = new IdempotentActor(traffic, List.of(client, createOperatorClient()));
+      idempotentActor.startSteps();
     }
     revocation.startSteps();
     operator.startSteps();
@@ -129,6 +136,9 @@ public final class Workload {
     }
     traffic.stopSteps();
     removals.checkDrainedQueue();
+    if (idempotentActor != null) {
+      idempotentActor.checkRefusals();
+    }
     if (usesStateTtl) {
       // Each sweep writes a log entry, and the comparison of replicas needs idle shards.
       cluster.awaitResult(
@@ -194,6 +204,9 @@ public final class Workload {
     // A redrive in progress can make either queue look empty, but not twice in a row.
     queues.addAll(
         List.of(History.formatQueueName(Traffic.REDRIVEN_QUEUE), QueueOperator.DEAD_LETTER_QUEUE));
+    if (idempotentActor != null) {
+      queues.add(IdempotentActor.QUEUE);
+    }
     for (String queue : queues) {
       QueueStats stats =
           cluster.awaitResult(cluster.getAdmin().getMessageAdmin().getQueueStats(queue));
@@ -205,7 +218,7 @@ public final class Workload {
         return queue + " has " + stats;
       }
     }
-    return null;
+    return idempotentActor == null ? null : idempotentActor.findMissingMessage();
   }
 
   /** Returns why the run is not over, or else null after recording the final states. */

@@ -1,0 +1,168 @@
+package dev.tiller.client.internal.producer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.client.IdempotentReceipt;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientCall;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.QueueDirectory;
+import dev.tiller.client.internal.lease.GrantedMessage;
+import dev.tiller.client.internal.lowlevel.DestinationAdmission;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.IdempotentSends;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.routing.ResponseHandler;
+import dev.tiller.protocol.routing.RetryingRequest;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.IdempotentResult;
+import dev.tiller.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the queue of one idempotent send, and repeats the send until it has a result. Owned by
+ * the loop.
+ *
+ * @param <T> what the caller gets for the receipts
+ */
+final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequest.Callback {
+  private final ClientContext context;
+  private final IdempotentBatcher batcher;
+  private final DestinationAdmission admission;
+  private final ClientCall<T> operation;
+  private final String queue;
+  private final Function<List<IdempotentReceipt>, T> converter;
+  private List<MessageView> messages;
+  private List<IdempotentResult> results = List.of();
+  private @Nullable RetryingRequest request;
+  private boolean nameVerified;
+  private boolean ended;
+
+  IdempotentCall(
+      ClientContext context,
+      IdempotentBatcher batcher,
+      DestinationAdmission admission,
+      ClientCall<T> operation,
+      String queue,
+      List<MessageView> messages,
+      Function<List<IdempotentReceipt>, T> converter) {
+    this.context = context;
+    this.batcher = batcher;
+    this.admission = admission;
+    this.operation = operation;
+    this.queue = queue;
+    this.messages = messages;
+    this.converter = converter;
+  }
+
+  void startSend() {
+    operation.setQueue(queue);
+    context.getQueues().resolveName(queue).whenFinished(this::onQueueResolved);
+  }
+
+  private void onQueueResolved(QueueDirectory.Lookup lookup) {
+    TillerException failure = lookup.getFailure();
+    if (failure != null) {
+      operation.fail(failure);
+      return;
+    }
+    List<MessageView> routed = new ArrayList<>(messages.size());
+    for (MessageView message : messages) {
+      routed.add(
+          message.withRouteKey(IdempotentSends.computeRouteKey(lookup.getQueueId(), message)));
+    }
+    messages = routed;
+    admission.admitOperation(
+        operation, getRouteKey(), routed, () -> operation.runUnlessFinished(this::startAttempts));
+  }
+
+  private long getRouteKey() {
+    return messages.get(0).routeKey();
+  }
+
+  private void startAttempts() {
+    operation.markAsWrite();
+    RetryingRequest.start(
+        context.getRouter().getPool(),
+        operation.getRemainingMs(),
+        retry -> {
+          request = retry;
+          batcher.addAttempt(this);
+        },
+        operation.limitRetries(getRouteKey(), this));
+  }
+
+  @Override
+  public List<MessageView> getMessages() {
+    return messages;
+  }
+
+  @Override
+  public boolean isEnded() {
+    return ended;
+  }
+
+  @Override
+  public void setTimeoutListener(ResponseHandler.TimeoutListener listener) {
+    requireNonNull(request).setTimeoutListener(listener);
+  }
+
+  @Override
+  public void onFailure(Response response) {
+    requireNonNull(request).onResponse(response);
+  }
+
+  @Override
+  public void onResults(List<IdempotentResult> newResults) {
+    results = newResults;
+    Failure failure = null;
+    boolean anyStored = false;
+    for (IdempotentResult result : results) {
+      if (!result.hasFailure()) {
+        anyStored |= !result.getDuplicate();
+      } else if (failure == null) {
+        failure = result.getFailure();
+      }
+    }
+    if (failure == null) {
+      requireNonNull(request).onResponse(Response.getDefaultInstance());
+    } else if (anyStored) {
+      // A refusal would claim that nothing was stored.
+      onFailure(Failures.createResponse(FailureCode.OUTCOME_UNKNOWN, failure.getDetail()).build());
+    } else {
+      onFailure(Response.newBuilder().setFailure(failure).build());
+    }
+  }
+
+  @Override
+  public void onOutcome(Response response, boolean earlierOutcomeUnknown) {
+    FailureCode code = response.getFailure().getCode();
+    if (code == FailureCode.QUEUE_NOT_FOUND) {
+      context.getQueues().invalidateName(queue);
+      // After an unanswered attempt, a later queue of the same name could get a second copy.
+      if (!nameVerified && !earlierOutcomeUnknown) {
+        nameVerified = true;
+        context.getQueues().verifyName(queue).whenFinished(this::onQueueResolved);
+        return;
+      }
+    }
+    ended = true;
+    if (response.hasFailure()) {
+      operation.fail(Errors.toException(response.getFailure(), earlierOutcomeUnknown));
+      return;
+    }
+    List<IdempotentReceipt> receipts = new ArrayList<>(results.size());
+    for (IdempotentResult result : results) {
+      receipts.add(
+          new IdempotentReceipt(
+              GrantedMessage.formatMessageId(result.getShardId(), result.getNumber()),
+              result.getDuplicate()));
+    }
+    operation.complete(converter.apply(receipts));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tiller.client.internal.producer;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.IdempotentReceipt;
+import dev.tiller.client.Message;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientCall;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.client.internal.lowlevel.DestinationAdmission;
+import dev.tiller.client.proxy.IdempotentMessage;
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.IdempotentSends;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.wire.Idempotency;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and copies idempotent sends on the caller's thread, and starts them. Thread-safe. */
+public final class IdempotentSender {
+  private static final int MAX_MESSAGES_PER_CALL = 10;
+
+  private final ClientContext context;
+  private final SendBuffer buffer;
+  private final Semaphore reserveQuota;
+  private final DestinationAdmission admission;
+  private final IdempotentBatcher batcher;
+
+  /** Creates the sender of one client. */
+  public IdempotentSender(
+      ClientContext context, SendBuffer buffer, DestinationAdmission admission) {
+    this.context = context;
+    this.buffer = buffer;
+    this.admission = admission;
+    reserveQuota = buffer.createReserveQuota();
+    batcher = new IdempotentBatcher(context);
+  }
+
+  /** Sends an application's message. Like a producer, it waits for space in the send buffer. */
+  public CompletableFuture<IdempotentReceipt> sendMessage(
+      Message message, String idempotencyKey, @Nullable Instant createdAt) {
+    return ClientCall.catchRefusal(
+        () -> {
+          Message intercepted = AbstractProducer.interceptMessage(context, message);
+          MessageView staged =
+              stageMessage(new IdempotentMessage(intercepted, idempotencyKey, createdAt));
+          SendBuffer.Allocation allocation =
+              buffer.allocateBytes(staged.getSizeBytes(), reserveQuota);
+          return startCall(
+              intercepted.queue(),
+              List.of(staged),
+              receipts -> receipts.get(0),
+              allocation::releaseBytes);
+        });
+  }
+
+  /** See {@link dev.tiller.client.proxy.ClientGroup#sendIdempotent}. */
+  public CompletableFuture<List<IdempotentReceipt>> sendMessages(List<IdempotentMessage> messages) {
+    return ClientCall.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(
+              Validation.checkRange("message count", messages.size(), 1, MAX_MESSAGES_PER_CALL));
+          Message first = messages.get(0).message();
+          if (!messages.stream().skip(1).allMatch(next -> hasEqualKey(first, next.message()))) {
+            throw new TillerException(
+                ErrorCode.INVALID_REQUEST, "the messages must have the same queue and key");
+          }
+          return startCall(
+              first.queue(),
+              messages.stream().map(this::stageMessage).toList(),
+              Function.identity(),
+              () -> {});
+        });
+  }
+
+  private static boolean hasEqualKey(Message first, Message second) {
+    String key = first.key();
+    return first.queue().equals(second.queue()) && key != null && key.equals(second.key());
+  }
+
+  private MessageView stageMessage(IdempotentMessage message) {
+    Instant createdAt = message.createdAt();
+    long createdAtMs =
+        createdAt == null
+            ? context.getLoop().getWallClockMs()
+            : TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, createdAt));
+    // On the wire, 0 would stand for an unknown time.
+    Errors.throwIfRefused(
+        Validation.checkRange("created_at_ms", createdAtMs, 1, IdempotentSends.MAX_CREATED_AT_MS));
+    String key = StagedMessage.checkText("idempotency_key", message.idempotencyKey());
+    Idempotency idempotency =
+        Idempotency.newBuilder()
+            .setKey(ByteString.copyFromUtf8(key))
+            .setCreatedAtMs(createdAtMs)
+            .setNamespace(Idempotency.Namespace.valueOf(message.namespace().name()))
+            .setExactWindowMs(
+                (int)
+                    Errors.toCheckedMs("exact_window_ms", message.exactWindow(), Integer.MAX_VALUE))
+            .build();
+    Errors.throwIfRefused(IdempotentSends.checkIdempotency(idempotency));
+    return IdempotentSends.addIdempotency(
+        StagedMessage.copyOf(message.message()).content(), idempotency);
+  }
+
+  private <T> CompletableFuture<T> startCall(
+      String queue,
+      List<MessageView> messages,
+      Function<List<IdempotentReceipt>, T> converter,
+      Runnable onEnded) {
+    return ClientCall.start(
+        context,
+        operation ->
+            operation.requireFeatureLevel(
+                FeatureLevel.V4,
+                IdempotentSends.FEATURE,
+                new IdempotentCall<>(
+                        context, batcher, admission, operation, queue, messages, converter)
+                    ::startSend),
+        onEnded);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tiller.client.proxy;
+
+import dev.tiller.client.Message;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message with all parameters of an idempotent send.
+ *
+ * @param createdAt the time of the first attempt, or null for now
+ * @param exactWindow zero selects the queue's window. Otherwise the key lasts this long and no
+ *     longer, and until then a repeat is a duplicate whatever its content. At most a day.
+ */
+public record IdempotentMessage(
+    Message message,
+    String idempotencyKey,
+    @Nullable Instant createdAt,
+    Namespace namespace,
+    Duration exactWindow) {
+  /** Who has chosen the key. Equal keys in different namespaces are unrelated. */
+  public enum Namespace {
+    APPLICATION,
+    SQS_DEDUPLICATION,
+    SQS_INVOCATION
+  }
+
+  /** Creates a message with an application's key. */
+  public IdempotentMessage(Message message, String idempotencyKey, @Nullable Instant createdAt) {
+    this(message, idempotencyKey, createdAt, Namespace.APPLICATION, Duration.ZERO);
+  }
+}

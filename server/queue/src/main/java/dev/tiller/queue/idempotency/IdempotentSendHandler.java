@@ -1,0 +1,280 @@
+package dev.tiller.queue.idempotency;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.IdempotentSends;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Idempotency;
+import dev.tiller.protocol.wire.IdempotentResult;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.enqueue.KeyPins;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.enqueue.SendAdmission;
+import dev.tiller.queue.rows.IdempotencyRecordRow;
+import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Stores each message of an idempotent send with its record, unless that record exists. */
+public final class IdempotentSendHandler {
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final MessageWriter writer;
+  private final SendAdmission admission;
+  private final RecordTrimmer trimmer;
+  private final RecordCache records;
+  private final ContentHasher hasher = new ContentHasher();
+
+  /** Creates a handler. */
+  public IdempotentSendHandler(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      MessageWriter writer,
+      SendAdmission admission,
+      RecordTrimmer trimmer) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.writer = writer;
+    this.admission = admission;
+    this.trimmer = trimmer;
+    records = new RecordCache(runtime.store);
+  }
+
+  /** Handles a send, and runs {@code onReleased} once its messages have left memory. */
+  public void onSend(Call call, boolean throttled, Runnable onReleased) {
+    SendView send = call.getSend();
+    SendView plainSend = IdempotentSends.removeIdempotency(send);
+    Failure failure = checkRequest(call.getPrincipal(), send, plainSend);
+    if (failure != null) {
+      call.fail(failure);
+      onReleased.run();
+      return;
+    }
+    new Execution(call, plainSend.messages(), throttled, onReleased).startReads();
+  }
+
+  private @Nullable Failure checkRequest(Principal principal, SendView send, SendView plainSend) {
+    Failure failure = runtime.catalog.checkFeatureLevel(FeatureLevel.V4, IdempotentSends.FEATURE);
+    if (failure == null) {
+      failure = IdempotentSends.checkSend(send, plainSend);
+    }
+    for (int index = 0; failure == null && index < send.messages().size(); index++) {
+      failure = runtime.checkRouteKey(send.messages().get(index).routeKey());
+    }
+    return failure != null
+        ? failure
+        : runtime.checkAccess(principal, Principal.Right.SEND, getQueueId(send.messages()));
+  }
+
+  private static int getQueueId(List<MessageView> messages) {
+    return RouteKeys.getQueueId(messages.get(0).routeKey());
+  }
+
+  /** One valid request. */
+  private final class Execution {
+    private final Call call;
+    private final List<MessageView> messages;
+    private final int queueId;
+    private final Runnable onReleased;
+    private final List<RecordCache.Entry> entries;
+    private final SendResult.Builder result = SendResult.newBuilder();
+
+    /** The route key of the last stored message, or -1. */
+    private long admittedRouteKey = -1;
+
+    /** Refuses all further new messages, so that none overtakes a refused one. */
+    private @Nullable Failure overload;
+
+    Execution(Call call, List<MessageView> messages, boolean throttled, Runnable onReleased) {
+      this.call = call;
+      this.messages = messages;
+      this.onReleased = onReleased;
+      queueId = getQueueId(messages);
+      entries = new ArrayList<>(messages.size());
+      result.setThrottled(throttled);
+    }
+
+    void startReads() {
+      DependentTask task = new DependentTask(runtime.batchGate);
+      for (int index = 0; index < messages.size(); index++) {
+        entries.add(
+            records.acquireRecord(
+                IdempotencyTables.createRecordKey(messages.get(index), getIdempotency(index)),
+                task));
+      }
+      KeyPins pins = writer.pinKeys(messages, task);
+      task.start(
+          () -> {
+            runtime.store.afterCommit(this::releaseResources);
+            executeSend();
+            pins.releaseKeys();
+          });
+    }
+
+    private Idempotency getIdempotency(int index) {
+      return call.getSend().messages().get(index).options().getIdempotency();
+    }
+
+    private void releaseResources() {
+      entries.forEach(records::releaseRecord);
+      onReleased.run();
+    }
+
+    private void executeSend() {
+      if (ShardRuntime.failIfRevoked(call)) {
+        return;
+      }
+      QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+      if (queue == null) {
+        runtime.failAfterCommit(call, runtime.createUnknownQueue(queueId));
+        return;
+      }
+      for (int index = 0; index < messages.size(); index++) {
+        result.addIdempotentResults(
+            executeMessage(queue, messages.get(index), getIdempotency(index), entries.get(index)));
+      }
+      if (admittedRouteKey >= 0) {
+        trimmer.onRecordsStored(queueId);
+      }
+      runtime.respondAfterCommit(call, Response.newBuilder().setSend(result));
+    }
+
+    private IdempotentResult.Builder executeMessage(
+        QueueDescriptor queue,
+        MessageView message,
+        Idempotency idempotency,
+        RecordCache.Entry entry) {
+      long contentHash = hasher.computeHash(message);
+      IdempotencyRecordRow record = entry.row;
+      if (record != null && !isReplaceable(record, idempotency)) {
+        return answerRepeat(record, idempotency, contentHash);
+      }
+      long windowMs = IdempotentSends.getWindowMs(queue.getSettings());
+      Failure failure = checkCreationTime(idempotency.getCreatedAtMs(), windowMs);
+      if (failure == null) {
+        failure = checkAdmission(message.routeKey());
+      }
+      if (failure != null) {
+        return IdempotentResult.newBuilder().setFailure(failure);
+      }
+      if (record != null) {
+        trimmer.onRecordReplaced(entry.rowKey);
+      }
+      long previousTimeMs = record == null ? 0 : record.getTimeMs();
+      records.writeRecord(
+          entry,
+          IdempotencyRecordRow.newBuilder()
+              .setShardId(runtime.shardId)
+              .setNumber(metadata.allocateNumber())
+              .setContentHash(contentHash)
+              .setTimeMs(Math.max(previousTimeMs, computeTimeMs(idempotency, windowMs)))
+              .setStoredTickClockMs(metadata.getTickClockMs())
+              .setExactWindowMs(idempotency.getExactWindowMs())
+              .build());
+      return storeMessage(message, requireNonNull(entry.row));
+    }
+
+    /** A late copy of the send that made {@code record} is a duplicate at any age. */
+    private boolean isReplaceable(IdempotencyRecordRow record, Idempotency idempotency) {
+      long createdAtMs = idempotency.getCreatedAtMs();
+      return idempotency.getExactWindowMs() != 0
+          && trimmer.isOlderThan(record, idempotency.getExactWindowMs())
+          && (createdAtMs == 0 || createdAtMs > record.getTimeMs());
+    }
+
+    private IdempotentResult.Builder answerRepeat(
+        IdempotencyRecordRow record, Idempotency idempotency, long contentHash) {
+      if (idempotency.getExactWindowMs() == 0 && contentHash != record.getContentHash()) {
+        runtime.metrics.idempotencyConflicts.increment();
+        return IdempotentResult.newBuilder()
+            .setFailure(
+                Failures.create(
+                    FailureCode.CONFLICT,
+                    "idempotency_key was used for a message with another body, headers, delay_ms or"
+                        + " ttl_ms"));
+      }
+      runtime.metrics.duplicateMessages.increment();
+      return describeMessage(record).setDuplicate(true);
+    }
+
+    private @Nullable Failure checkCreationTime(long createdAtMs, long windowMs) {
+      long horizonMs = trimmer.getHorizonMs(queueId);
+      if (createdAtMs != 0 && createdAtMs < horizonMs) {
+        runtime.metrics.expiredIdempotencyKeys.increment();
+        return Failures.create(
+            FailureCode.IDEMPOTENCY_KEY_EXPIRED,
+            ("created_at_ms is %d but the records before %d are trimmed; this request stored"
+                    + " nothing, but an earlier one may have")
+                .formatted(createdAtMs, horizonMs));
+      }
+      long nowMs = runtime.loop.getWallClockMs();
+      return createdAtMs - nowMs <= windowMs
+          ? null
+          : Failures.create(
+              FailureCode.INVALID_REQUEST,
+              "created_at_ms is %d, which is more than idempotency_window_ms (%d) after the broker's time %d"
+                  .formatted(createdAtMs, windowMs, nowMs));
+    }
+
+    /** Admits consecutive messages of one key together. */
+    private @Nullable Failure checkAdmission(long routeKey) {
+      if (overload == null && routeKey != admittedRouteKey) {
+        overload = admission.checkSend(routeKey);
+        if (overload == null) {
+          admittedRouteKey = routeKey;
+        } else {
+          runtime.metrics.overloadedSends.increment();
+          result.setThrottled(true);
+        }
+      }
+      return overload;
+    }
+
+    /**
+     * Returns the later of the store time and the creation time. The store time counts up to one
+     * window after the creation time, so a leader's fast clock cannot move the horizon, which never
+     * falls, into the future.
+     */
+    private long computeTimeMs(Idempotency idempotency, long windowMs) {
+      long nowMs = Math.max(0, runtime.loop.getWallClockMs());
+      long createdAtMs = idempotency.getCreatedAtMs();
+      return createdAtMs == 0
+          ? nowMs
+          : Longs.constrainToRange(nowMs, createdAtMs, createdAtMs + windowMs);
+    }
+
+    private IdempotentResult.Builder storeMessage(
+        MessageView message, IdempotencyRecordRow record) {
+      // The ID is assigned here, because a delayed message would get one only when it is due.
+      TransferRecord.Builder extras = TransferRecord.newBuilder();
+      extras
+          .getMessageBuilder()
+          .getOriginBuilder()
+          .setShardId(record.getShardId())
+          .setNumber(record.getNumber());
+      writer.storeMessage(message, extras.build());
+      return describeMessage(record);
+    }
+  }
+
+  private static IdempotentResult.Builder describeMessage(IdempotencyRecordRow record) {
+    return IdempotentResult.newBuilder()
+        .setShardId(record.getShardId())
+        .setNumber(record.getNumber());
+  }
+}

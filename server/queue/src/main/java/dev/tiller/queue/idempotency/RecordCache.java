@@ -1,0 +1,78 @@
+package dev.tiller.queue.idempotency;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.queue.rows.IdempotencyRecordRow;
+import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that unanswered sends use. A read sees only committed rows, so a record must stay
+ * acquired until its batch has committed. No other record is in memory.
+ */
+final class RecordCache {
+  /** One record, or the knowledge that there is none. */
+  static final class Entry {
+    final RowKey rowKey;
+    @Nullable IdempotencyRecordRow row;
+    private int pinCount;
+
+    /** Null once the row has been read. */
+    private @Nullable List<DependentTask> waiters = new ArrayList<>(1);
+
+    private Entry(RowKey rowKey) {
+      this.rowKey = rowKey;
+    }
+
+    private void onRead(@Nullable ByteString value) {
+      row = value == null ? null : RowCodec.parseRow(IdempotencyRecordRow.parser(), value);
+      List<DependentTask> tasks = requireNonNull(waiters);
+      waiters = null;
+      tasks.forEach(DependentTask::resolveDependency);
+    }
+  }
+
+  private final RowStore store;
+  private final Map<RowKey, Entry> entries = new HashMap<>();
+
+  RecordCache(RowStore store) {
+    this.store = store;
+  }
+
+  /** Pins a record until {@link #releaseRecord}, and makes {@code task} wait until it is read. */
+  Entry acquireRecord(RowKey rowKey, DependentTask task) {
+    Entry entry = entries.computeIfAbsent(rowKey, Entry::new);
+    if (entry.waiters != null) {
+      task.addDependency();
+      entry.waiters.add(task);
+    }
+    if (entry.pinCount++ == 0) {
+      store.get(rowKey, entry::onRead);
+    }
+    return entry;
+  }
+
+  void releaseRecord(Entry entry) {
+    if (--entry.pinCount == 0) {
+      entries.remove(entry.rowKey);
+    }
+  }
+
+  /** Adds or replaces an acquired record in the open batch. */
+  void writeRecord(Entry entry, IdempotencyRecordRow row) {
+    if (entry.row == null) {
+      store.insert(entry.rowKey, row.toByteString());
+    } else {
+      store.put(entry.rowKey, row.toByteString());
+    }
+    entry.row = row;
+  }
+}
