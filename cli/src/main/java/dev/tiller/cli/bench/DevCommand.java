@@ -1,5 +1,6 @@
 package dev.tiller.cli.bench;
 
+import dev.tiller.cli.backup.RestoreSource;
 import dev.tiller.verifier.Json;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
@@ -12,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -52,6 +55,9 @@ public final class DevCommand implements Callable<Integer> {
           "Broker i listens on P+10i, and on P+10i+1 for HTTP (default: ${DEFAULT-VALUE}).")
   private int basePort = 7400;
 
+  @ArgGroup(exclusive = false, heading = "%nRestore into an empty data directory:%n")
+  private @Nullable RestoreSource restore;
+
   @Option(names = "--json", description = "Print the content of cluster.json.")
   private boolean json;
 
@@ -83,6 +89,12 @@ public final class DevCommand implements Callable<Integer> {
             .basePort(basePort)
             .configureBrokers(clusterOptions::configureBroker)
             .gracefulShutdown();
+    if (restore != null) {
+      builder.restoreFrom(
+          restore.toOptions(Math.min(brokerCount, 3)),
+          progress ->
+              spec.commandLine().getErr().println(RestoreSource.describeProgress(progress)));
+    }
     Path lockFile = Files.createDirectories(dataDirectory).resolve("dev.lock");
     try (FileChannel lock =
         FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {

@@ -1,8 +1,10 @@
 package dev.tiller.cli.cluster;
 
+import dev.tiller.cli.backup.RestoreSource;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.transport.Addresses;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,7 +35,10 @@ public final class ClusterCommand {
   @Command(
       name = "init",
       description = "Form a cluster, once, from running brokers with empty data directories.",
-      footer = "  tiller cluster init broker-1:7400 broker-2:7400 broker-3:7400")
+      footer = {
+        "  tiller cluster init broker-1:7400 broker-2:7400 broker-3:7400",
+        "  tiller cluster init broker-1:7400 broker-2:7400 broker-3:7400 --restore-from s3://backups/tiller"
+      })
   static final class InitCommand extends ClientCommand {
     @Parameters(
         arity = "1..*",
@@ -48,9 +54,24 @@ public final class ClusterCommand {
             "1, 3 or 5 replicas per shard. Default: 3, or 1 with fewer than three brokers.")
     private int replicaCount;
 
+    @ArgGroup(exclusive = false, heading = "%nRestore:%n")
+    private @Nullable RestoreSource restore;
+
     @Override
     protected void runCommand(TillerClient client) {
       addresses.forEach(Addresses::parse);
+      if (restore != null) {
+        BackupProgress result =
+            client
+                .getAdminClient()
+                .restoreCluster(
+                    addresses,
+                    restore.toOptions(replicaCount),
+                    progress -> printNotice(RestoreSource.describeProgress(progress)))
+                .join();
+        printResult(result, RestoreSource.describeProgress(result));
+        return;
+      }
       String clusterId =
           client.getAdminClient().initCluster(addresses, new ClusterOptions(replicaCount)).join();
       printResult(Map.of("cluster_id", clusterId), "Formed cluster " + clusterId + ".");

@@ -3,6 +3,7 @@ package dev.tiller.client.admin;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Operations on the queue catalog, the cluster and its tokens. It is thread-safe and never blocks.
@@ -49,6 +50,15 @@ public interface AdminClient {
    * @return the cluster's ID
    */
   CompletableFuture<String> initCluster(List<String> brokerAddresses, ClusterOptions options);
+
+  /**
+   * Forms a cluster with a new ID from a backup. No broker serves before all have loaded and
+   * verified their shards. Repeating the call continues an interrupted restore.
+   *
+   * @param onProgress called every few seconds; it must not block
+   */
+  CompletableFuture<BackupProgress> restoreCluster(
+      List<String> brokerAddresses, RestoreOptions options, Consumer<BackupProgress> onProgress);
 
   /** Returns the controller's view of the brokers and shards. */
   CompletableFuture<ClusterStatus> getClusterStatus(boolean includeHealthyShards);

@@ -11,6 +11,7 @@ import dev.tiller.controller.agent.AgentConfiguration;
 import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.AgentListener;
 import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.controller.backup.BackupEnvironment;
 import dev.tiller.controller.service.ControllerService;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
@@ -27,6 +28,7 @@ import dev.tiller.protocol.wire.Wait;
 import dev.tiller.protocol.wire.WaitReport;
 import dev.tiller.queue.QueueService;
 import dev.tiller.queue.flow.FlowScheduler;
+import dev.tiller.queue.restore.QueueRowRewriter;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.QueueMemory;
 import dev.tiller.queue.runtime.QueueMetrics;
@@ -99,7 +101,12 @@ public final class Broker {
                 environment.random(),
                 host.getReplicaManager(),
                 host.getLocalRecords(),
-                new AgentEvents()));
+                new AgentEvents(),
+                new BackupEnvironment(
+                    environment.backupExecutor(),
+                    environment.backupLocations(),
+                    host.getReplicaStaging(),
+                    QueueRowRewriter::new)));
     clientHeap = createClientHeap();
   }
 

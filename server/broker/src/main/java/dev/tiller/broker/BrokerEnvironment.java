@@ -1,5 +1,6 @@
 package dev.tiller.broker;
 
+import dev.tiller.backup.LocationOpener;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.EventLoop;
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
  * @param controlLoop runs the control agent; it may be one of {@code loops}
  * @param checkpointExecutor runs blocking writes, one at a time
  * @param readExecutor runs blocking reads
+ * @param backupExecutor runs the blocking tasks of backups and restores
  * @param random used on every loop; it must not repeat its output after a restart
  * @param fatalErrorHandler halts the broker; called on any thread
  * @param removalHandler stops the broker after an operator removed it from the cluster
@@ -28,7 +30,9 @@ public record BrokerEnvironment(
     ClientLimits clientLimits,
     Executor checkpointExecutor,
     Executor readExecutor,
+    Executor backupExecutor,
     HostStorage storage,
+    LocationOpener backupLocations,
     RandomGenerator random,
     MeterRegistry meterRegistry,
     Consumer<Throwable> fatalErrorHandler,

@@ -346,7 +346,13 @@ class BootstrapTest {
                 new ControlAgent(
                     configuration,
                     new AgentEnvironment(
-                        cluster.loop, cluster.network, cluster.random, broker, broker, broker)))
+                        cluster.loop,
+                        cluster.network,
+                        cluster.random,
+                        broker,
+                        broker,
+                        broker,
+                        FakeBroker.NO_BACKUPS)))
         .hasMessageContaining("belongs to broker 1 at broker1:7400");
   }
 

@@ -7,6 +7,7 @@ import dev.tiller.controller.agent.AgentConfiguration;
 import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.AgentListener;
 import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.controller.backup.BackupEnvironment;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.protocol.wire.Response;
@@ -37,6 +38,9 @@ import java.util.function.Consumer;
 
 /** A real control agent whose replicas and disk are fakes. */
 final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
+  /** The simulator tests backups, with real replicas. */
+  static final BackupEnvironment NO_BACKUPS = new BackupEnvironment(null, null, null, null);
+
   private static final int MOVE_DURATION_MS = 1500;
   static final double FOLLOWER_COST = 0.25;
 
@@ -92,7 +96,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
                 cluster.random,
                 this,
                 this,
-                this));
+                this,
+                NO_BACKUPS));
     openListener(listenAddress);
     agent.start();
   }

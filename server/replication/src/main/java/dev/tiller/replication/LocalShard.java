@@ -102,6 +102,19 @@ final class LocalShard {
     }
   }
 
+  /** Writes the checkpoint of one of a cluster's first shards with {@code batch}, and starts it. */
+  void createFirstReplica(ShardCheckpoint checkpoint, CheckpointBatch batch, Runnable onStarted) {
+    host.directory.setBeingCreated(shardId, true);
+    host.shardStore.putCheckpoint(batch, shardId, checkpoint);
+    host.storage.getWriter().writeBatch(batch);
+    Runnable startReplica =
+        () -> {
+          onCreated(checkpoint, InitialVerification.UNVERIFIED);
+          onStarted.run();
+        };
+    host.storage.getWriter().flushStore(() -> loop.eventLoop.execute(startReplica));
+  }
+
   /** Starts the shard's first replica with rows, whose checkpoint has become durable. */
   void onCreated(ShardCheckpoint checkpoint, InitialVerification initial) {
     if (replica != null && replica.rows.isPresent()) {

@@ -212,15 +212,7 @@ final class ReplicaCommands implements ReplicaManager {
       host.storage.getWriter().flushStore(() -> result.complete(null));
       return;
     }
-    host.directory.setBeingCreated(shard.shardId, true);
-    host.shardStore.putCheckpoint(batch, shard.shardId, checkpoint);
-    host.storage.getWriter().writeBatch(batch);
-    Runnable startReplica =
-        () -> {
-          shard.onCreated(checkpoint, InitialVerification.UNVERIFIED);
-          result.complete(null);
-        };
-    host.storage.getWriter().flushStore(() -> shard.loop.eventLoop.execute(startReplica));
+    shard.createFirstReplica(checkpoint, batch, () -> result.complete(null));
   }
 
   private CompletableFuture<Boolean> runCommand(int shardId, Predicate<Replica> command) {

@@ -9,6 +9,7 @@ import dev.tiller.replication.store.StoredLocalRecords;
 import dev.tiller.shard.ShardService;
 import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.shard.replica.ReplicaManager;
+import dev.tiller.shard.replica.ReplicaStaging;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -50,6 +51,10 @@ public final class ReplicaHost implements AutoCloseable {
 
   public ReplicaManager getReplicaManager() {
     return commands;
+  }
+
+  public ReplicaStaging getReplicaStaging() {
+    return new StagedReplicas(host);
   }
 
   public WaitLog getWaitLog() {

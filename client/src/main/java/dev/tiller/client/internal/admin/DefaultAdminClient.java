@@ -3,6 +3,7 @@ package dev.tiller.client.internal.admin;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterOptions;
@@ -13,6 +14,7 @@ import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
+import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import dev.tiller.client.internal.ClientCall;
@@ -44,6 +46,7 @@ import dev.tiller.protocol.wire.PutQueue;
 import dev.tiller.protocol.wire.RemoveBroker;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.RestoreCluster;
 import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.protocol.wire.SplitShard;
@@ -147,6 +150,30 @@ public final class DefaultAdminClient implements AdminClient {
         brokerAddresses.get(0),
         AgentRequest.newBuilder().setInitCluster(request),
         response -> response.getClusterInitialized().getClusterId());
+  }
+
+  @Override
+  public CompletableFuture<BackupProgress> restoreCluster(
+      List<String> brokerAddresses, RestoreOptions options, Consumer<BackupProgress> onProgress) {
+    if (brokerAddresses.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new TillerException(ErrorCode.INVALID_REQUEST, "brokerAddresses must not be empty"));
+    }
+    RestoreCluster.Builder request =
+        RestoreCluster.newBuilder()
+            .setCluster(
+                InitCluster.newBuilder()
+                    .addAllBrokerAddresses(brokerAddresses)
+                    .setReplicaCount(options.replicaCount()))
+            .setStorage(BackupCalls.toStorage(options.location()));
+    return BackupCalls.pollUntilComplete(
+        options.backupId(),
+        backupId ->
+            writeAgent(
+                brokerAddresses.get(0),
+                AgentRequest.newBuilder().setRestoreCluster(request.setBackupId(backupId)),
+                AgentResponse::getBackupStatus),
+        onProgress);
   }
 
   @Override

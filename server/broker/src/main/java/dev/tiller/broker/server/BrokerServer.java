@@ -1,11 +1,13 @@
 package dev.tiller.broker.server;
 
+import dev.tiller.backup.BackupLocations;
 import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.controller.agent.AvailabilityProbes;
 import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.controller.backup.BackupEnvironment;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.storage.DataDirectory;
 import dev.tiller.transport.Addresses;
@@ -72,7 +74,9 @@ public final class BrokerServer implements AutoCloseable {
             limits,
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),
+            pools.createPool("backup", BackupEnvironment.CONCURRENT_TASK_COUNT + 1),
             new DiskStorage(directory, settings, pools, registry, this::onFatalError),
+            BackupLocations::openLocation,
             new SecureRandom(),
             registry,
             this::onFatalError,

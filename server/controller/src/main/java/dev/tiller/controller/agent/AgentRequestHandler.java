@@ -19,6 +19,7 @@ import dev.tiller.protocol.wire.LookupQueue;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.RestoreCluster;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.protocol.wire.VouchResult;
@@ -64,6 +65,7 @@ final class AgentRequestHandler {
 
   void onReplicasStarted() {
     areReplicasStarted = true;
+    bootstrap.onReplicasStarted();
   }
 
   void onCall(Call call) {
@@ -135,6 +137,13 @@ final class AgentRequestHandler {
             new ClusterInitialization(context, call, request.getInitCluster());
         runAfterAudit(call, "init_cluster", request.getInitCluster(), initialization::start);
       }
+      case RESTORE_CLUSTER -> {
+        RestoreCluster restore = request.getRestoreCluster();
+        RestoreCluster.Builder audited = restore.toBuilder();
+        audited.getStorageBuilder().clearS3Credentials();
+        ClusterInitialization initialization = new ClusterInitialization(context, call, restore);
+        runAfterAudit(call, "restore_cluster", audited.build(), initialization::start);
+      }
       case VOUCH_FOR_DISK -> vouchForDisk(call, request.getVouchForDisk());
       case DESCRIBE_BROKER -> localView.pollReplicas(reports -> describeBroker(call, reports));
       default -> throw RequestChecks.createUnknownRequestRefusal();
@@ -156,7 +165,10 @@ final class AgentRequestHandler {
                   bootstrap.makePromise(request.getPrepareBootstrap().getArbiterAddress())));
       case BOOTSTRAP_ORDER ->
           bootstrap.executeOrder(
-              request.getBootstrapOrder(), () -> sendInternalResponse(call, response));
+              request.getBootstrapOrder(), () -> sendInternalResponse(call, response), call::fail);
+      case LOAD_BACKUP ->
+          sendInternalResponse(
+              call, response.setLoadProgress(bootstrap.pollLoad(request.getLoadBackup())));
       default -> throw RequestChecks.createUnknownRequestRefusal();
     }
   }

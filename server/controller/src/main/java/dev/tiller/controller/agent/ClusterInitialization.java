@@ -13,6 +13,7 @@ import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.ListReplicas;
+import dev.tiller.controller.wire.LoadBackup;
 import dev.tiller.controller.wire.PrepareBootstrap;
 import dev.tiller.controller.wire.ReplicaList;
 import dev.tiller.controller.wire.ReplicaReport;
@@ -27,6 +28,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.InitCluster;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.RestoreCluster;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
@@ -60,6 +62,7 @@ final class ClusterInitialization {
 
   private final int replicaCount;
   private final Map<String, BootstrapPromise> promises = new TreeMap<>();
+  private @Nullable RestoreCoordinator restore;
   private int completedOrderCount;
   private int verifiedBrokerCount;
   private boolean failed;
@@ -83,6 +86,12 @@ final class ClusterInitialization {
       }
     }
     arbiterAddress = Collections.min(addresses);
+  }
+
+  /** Like the other constructor, for a cluster that starts with the data of a backup. */
+  ClusterInitialization(AgentContext context, Call call, RestoreCluster request) {
+    this(context, call, request.getCluster());
+    restore = new RestoreCoordinator(context, call, request, promises);
   }
 
   /** The arbiter promises first, so that no attempt learns of this one before it can cancel it. */
@@ -141,7 +150,8 @@ final class ClusterInitialization {
               .distinct()
               .toList());
     } else {
-      fetchMetadata(newest.getAddress(), this::continueCluster);
+      fetchMetadata(
+          newest.getAddress(), metadata -> continueCluster(metadata, newest.getAddress()));
     }
   }
 
@@ -151,7 +161,7 @@ final class ClusterInitialization {
    */
   private void cancelOtherAttempts(List<String> otherArbiters) {
     if (otherArbiters.isEmpty()) {
-      sendOrders(planCluster());
+      planCluster();
       return;
     }
     String address = otherArbiters.get(0);
@@ -188,7 +198,7 @@ final class ClusterInitialization {
             failure -> failBeforeOrders(address, failure));
   }
 
-  private ClusterMetadata planCluster() {
+  private void planCluster() {
     List<BrokerRecord> brokers = new ArrayList<>();
     for (String address : addresses) {
       brokers.add(
@@ -210,13 +220,21 @@ final class ClusterInitialization {
             .setFeatureLevel(featureLevel)
             .setRequiredVersion(featureLevel)
             .build();
-    return InitialMetadata.createMetadata(
-        identity, brokers, context.getSettings().planner().shardsPerBroker());
+    if (restore == null) {
+      sendOrders(
+          InitialMetadata.createMetadata(
+              identity, brokers, context.getSettings().planner().shardsPerBroker()));
+    } else {
+      LoadBackup previousLoad = requireNonNull(promises.get(arbiterAddress)).getLoad();
+      restore.loadNewCluster(identity, brokers, previousLoad, this::sendOrders);
+    }
   }
 
-  private void continueCluster(ClusterMetadata metadata) {
+  private void continueCluster(ClusterMetadata metadata, String sourceAddress) {
     ClusterRecord cluster = metadata.getCluster();
-    boolean sameRequest = cluster.getInitFingerprint().equals(computeFingerprint());
+    boolean sameRequest =
+        cluster.getInitFingerprint().equals(computeFingerprint())
+            && (restore == null || restore.matchesBackup(cluster));
     for (BootstrapPromise promise : promises.values()) {
       String clusterId = promise.getClusterId();
       if (!clusterId.isEmpty() && !(sameRequest && clusterId.equals(cluster.getClusterId()))) {
@@ -224,26 +242,36 @@ final class ClusterInitialization {
         return;
       }
     }
-    if (metadata.getShards().stream().anyMatch(ShardRecord::getAwaitingBootstrap)) {
+    if (metadata.getShards().stream().noneMatch(ShardRecord::getAwaitingBootstrap)) {
+      waitUntilVerified(metadata);
+    } else if (restore == null) {
       sendOrders(metadata);
     } else {
-      waitUntilVerified(metadata);
+      BootstrapOrder order =
+          BootstrapOrder.newBuilder().setMetadataSourceAddress(sourceAddress).build();
+      restore.loadMissingShards(metadata, () -> sendOrders(metadata, order));
     }
   }
 
-  /** A broker accepts only one of several concurrent attempts, so one is asked alone first. */
   private void sendOrders(ClusterMetadata metadata) {
-    sendOrder(
-        metadata,
-        arbiterAddress,
-        () -> listOtherAddresses().forEach(address -> sendOrder(metadata, address, () -> {})));
+    sendOrders(metadata, BootstrapOrder.newBuilder().addAllRecords(metadata.listRecords()).build());
   }
 
-  private void sendOrder(ClusterMetadata metadata, String address, Runnable onCompleted) {
+  /** A broker accepts only one of several concurrent attempts, so one is asked alone first. */
+  private void sendOrders(ClusterMetadata metadata, BootstrapOrder content) {
+    sendOrder(
+        metadata,
+        content,
+        arbiterAddress,
+        () ->
+            listOtherAddresses()
+                .forEach(address -> sendOrder(metadata, content, address, () -> {})));
+  }
+
+  private void sendOrder(
+      ClusterMetadata metadata, BootstrapOrder content, String address, Runnable onCompleted) {
     BootstrapOrder.Builder order =
-        BootstrapOrder.newBuilder()
-            .setNonce(requireNonNull(promises.get(address)).getNonce())
-            .addAllRecords(metadata.listRecords());
+        content.toBuilder().setNonce(requireNonNull(promises.get(address)).getNonce());
     context
         .client()
         .getAgentWithRetries(address)
@@ -309,10 +337,18 @@ final class ClusterInitialization {
   }
 
   private ByteString computeFingerprint() {
-    return TokenSecrets.hashSecret(replicaCount + " " + String.join(" ", addresses));
+    return TokenSecrets.hashSecret(
+        replicaCount
+            + " "
+            + String.join(" ", addresses)
+            + (restore == null ? "" : restore.describeRequest()));
   }
 
   private void reportSuccess(ClusterMetadata metadata) {
+    if (restore != null) {
+      restore.reportSuccess(metadata.getCluster());
+      return;
+    }
     ClusterInitialized.Builder result =
         ClusterInitialized.newBuilder().setClusterId(metadata.getCluster().getClusterId());
     call.respond(

@@ -62,7 +62,8 @@ public final class ControlAgent implements AutoCloseable {
             brokerEnvironment.random(),
             brokerEnvironment.replicas(),
             brokerEnvironment.localRecords(),
-            brokerEnvironment.listener());
+            brokerEnvironment.listener(),
+            brokerEnvironment.backups());
     Membership membership =
         new Membership(configuration, environment, metadata, this::onTopologyChanged);
     // A network accepts only the loops of its own implementation.

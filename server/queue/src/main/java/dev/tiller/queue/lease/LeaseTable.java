@@ -148,7 +148,9 @@ public final class LeaseTable {
     Lease lease = entry.getLease();
     if (lease != null && !lease.prepared && lease.getDeadlineMs() <= metadata.getClockMs()) {
       runtime.metrics.expiredLeases.increment();
-      if (lease.isAwaitingStart() || lease.isCommitRefused()) {
+      if (lease.isAwaitingStart()
+          || lease.isCommitRefused()
+          || lease.firstToken < metadata.getRow().getFirstTokenOfCluster()) {
         revokeLease(entry);
       } else if (isolatedAttempts.isLastAttemptAfterNack(entry)) {
         // Another message may have crashed the worker, so the attempt is repeated in isolation.

@@ -6,6 +6,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.rows.TokenIssuerRow;
+import dev.tiller.shard.CounterClock;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class IssuerHistory {
   /** Bounds the shard row. Earlier issuers move to the {@link IssuerArchive}. */
   private static final int MAX_TOKEN_ISSUERS = 256;
-
-  /** 2025-01-01T00:00Z. */
-  private static final long CLOCK_ORIGIN_MS = 1_735_689_600_000L;
-
-  /** Exceeds a shard's rate of tokens and of numbers. */
-  private static final long VALUES_PER_MS = 1 << 10;
-
-  /** 139 years. A later clock is wrong, and must not raise tokens towards JavaScript's 2^53. */
-  private static final long MAX_ELAPSED_MS = (1L << 52) / VALUES_PER_MS;
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
@@ -51,9 +43,7 @@ public final class IssuerHistory {
     List<Issuer> tokenIssuers = appendIssuer(row.getTokenIssuersList(), id, row.getNextToken());
     row.clearPositionIssuers().addAllPositionIssuers(positionIssuers);
     row.clearTokenIssuers().addAllTokenIssuers(tokenIssuers);
-    long elapsedMs = runtime.loop.getWallClockMs() - CLOCK_ORIGIN_MS;
-    long minCounterValue =
-        elapsedMs > 0 && elapsedMs < MAX_ELAPSED_MS ? elapsedMs * VALUES_PER_MS : 0;
+    long minCounterValue = CounterClock.getValue(runtime.loop.getWallClockMs());
     row.setNextToken(Math.max(row.getNextToken(), minCounterValue))
         .setNextNumber(Math.max(row.getNextNumber(), minCounterValue));
   }

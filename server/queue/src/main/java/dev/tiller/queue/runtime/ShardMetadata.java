@@ -5,7 +5,6 @@ import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's counters, secret and clock: one row, which every batch rewrites. */
@@ -23,7 +22,9 @@ public final class ShardMetadata {
     this.runtime = runtime;
     row =
         value == null
-            ? createFirstRow(runtime.random)
+            ? createFirstRow()
+                .setSecretHigh(runtime.random.nextLong())
+                .setSecretLow(runtime.random.nextLong())
             : RowCodec.parseRow(ShardRow.parser(), value).toBuilder();
     issuers = new IssuerHistory(runtime, row);
     clock = new ShardClock(runtime, row);
@@ -127,15 +128,14 @@ public final class ShardMetadata {
     issuers.getArchive().writeChildRows(splitKey);
   }
 
-  private static ShardRow.Builder createFirstRow(RandomGenerator random) {
+  /** Returns the row of a new shard, without its secret. */
+  public static ShardRow.Builder createFirstRow() {
     return ShardRow.newBuilder()
         .setNextNumber(1)
         .setNextToken(1)
         .setTokenHorizon(1)
         .setNextTokenHorizon(1)
         .setNextOutboxPosition(1)
-        .setLegacyDelaysMigrated(true)
-        .setSecretHigh(random.nextLong())
-        .setSecretLow(random.nextLong());
+        .setLegacyDelaysMigrated(true);
   }
 }

@@ -16,7 +16,7 @@ public enum MetadataKind {
   HARD_STATE(1),
   /** The {@code ShardCheckpoint} of a shard whose rows are complete. */
   CHECKPOINT(2),
-  /** The {@code RouteRange} of a shard whose snapshot is partly written. */
+  /** The {@code RouteRange} of a shard whose snapshot or staged rows are partly written. */
   PARTIAL_SNAPSHOT(3),
   /**
    * Marks a shard whose rows this broker skipped or discarded, and did not lose. The value is a

@@ -1,5 +1,6 @@
 package dev.tiller.simulator.cluster;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
@@ -37,7 +38,17 @@ public final class SimulatedBroker {
       Scheduler scheduler,
       SimulatedNetwork network,
       BrokerSettings settings,
-      MeterRegistry meters) {}
+      MeterRegistry meters,
+      MemoryBackupLocation backups) {
+    /** Starts without backups. */
+    public SharedEnvironment(
+        Scheduler scheduler,
+        SimulatedNetwork network,
+        BrokerSettings settings,
+        MeterRegistry meters) {
+      this(scheduler, network, settings, meters, new MemoryBackupLocation());
+    }
+  }
 
   private static final int LOOP_WAKEUP_NANOS = 100_000;
   private static final int RESTART_AFTER_HALT_MS = 700;
@@ -125,7 +136,9 @@ public final class SimulatedBroker {
             CLIENT_LIMITS,
             createDiskThread(),
             createReadExecutor(),
+            createBackupExecutor(),
             new Storage(),
+            storage -> shared.backups(),
             scheduler.getRandom().split(),
             shared.meters(),
             this::onFatalError,
@@ -187,6 +200,12 @@ public final class SimulatedBroker {
     Stream.generate(this::createDiskThread).limit(threadCount).forEach(readThreads::add);
     Iterator<SimulatedThread> threads = Iterators.cycle(List.copyOf(readThreads));
     return task -> threads.next().execute(task);
+  }
+
+  /** Creates its thread at the first task, so that a run without backups draws nothing for it. */
+  private Executor createBackupExecutor() {
+    Supplier<SimulatedThread> thread = Suppliers.memoize(this::createDiskThread);
+    return task -> thread.get().execute(task);
   }
 
   private SimulatedThread createDiskThread() {

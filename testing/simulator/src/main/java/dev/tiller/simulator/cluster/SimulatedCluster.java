@@ -5,7 +5,10 @@ import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupLocation;
+import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.ClusterOptions;
+import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
@@ -31,16 +34,21 @@ public final class SimulatedCluster {
   /** How long anything may take once the faults have stopped. */
   public static final int PROGRESS_TIMEOUT_MS = 120_000;
 
+  /** Stands for {@link #getBackups} in requests. */
+  public static final BackupLocation BACKUP_LOCATION = BackupLocation.ofDirectory("/backups");
+
   static final int MAX_CHECKPOINT_INTERVAL_MS = 1500;
   private static final int RETRY_DELAY_MS = 100;
   private static final int CLIENT_WAKEUP_NANOS = 100_000;
 
   private final Scheduler scheduler;
   private final SimulatedBroker.SharedEnvironment shared;
+  private final String hostPrefix;
   private final List<String> seedAddresses;
   private @Nullable SimulatedBroker absentBroker;
   private final List<SimulatedBroker> brokers = new ArrayList<>();
   private final int replicaCount;
+  private int copyCount;
   private final ClusterCredential credential;
   private final TillerClient operatorClient;
 
@@ -70,20 +78,47 @@ public final class SimulatedCluster {
     int brokerCount = scheduler.drawValue(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6);
     replicaCount = brokerCount >= 5 ? scheduler.drawValue(3, 5) : Math.min(brokerCount, 3);
     scheduler.writeTrace(() -> brokerCount + " brokers, " + replicaCount + " replicas");
-    seedAddresses =
-        IntStream.rangeClosed(1, brokerCount).mapToObj(number -> "broker" + number + ":1").toList();
-    while (brokers.size() < brokerCount) {
-      addBroker();
-    }
-    operatorClient = createTokenClient(createClientThread("operator"), getRootToken());
+    hostPrefix = "broker";
+    seedAddresses = listAddresses(hostPrefix, brokerCount);
+    operatorClient = startBrokers("operator");
     awaitResult(
         getAdmin()
             .initCluster(seedAddresses, ClusterOptions.DEFAULT.withReplicaCount(replicaCount)));
   }
 
+  private SimulatedCluster(SimulatedCluster source, int brokerCount) {
+    scheduler = source.scheduler;
+    credential = source.credential;
+    shared = source.shared;
+    replicaCount = brokerCount == 1 ? 1 : Math.max(3, source.replicaCount);
+    hostPrefix = source.hostPrefix + "-copy" + ++source.copyCount + "-";
+    seedAddresses = listAddresses(hostPrefix, brokerCount);
+    operatorClient = startBrokers(hostPrefix + "operator");
+  }
+
+  /**
+   * Starts other brokers, with the same settings and backups, which await {@link #restoreBackup}.
+   */
+  public SimulatedCluster startEmptyCopy(int brokerCount) {
+    return new SimulatedCluster(this, brokerCount);
+  }
+
+  /**
+   * Starts or continues to form this cluster from a backup, or from the newest if its ID is empty.
+   */
+  public CompletableFuture<BackupProgress> restoreBackup(String backupId) {
+    RestoreOptions options =
+        new RestoreOptions(BACKUP_LOCATION, backupId, Math.min(replicaCount, seedAddresses.size()));
+    return getAdmin().restoreCluster(seedAddresses, options, progress -> {});
+  }
+
+  public MemoryBackupLocation getBackups() {
+    return shared.backups();
+  }
+
   /** Starts a broker with an empty disk, which joins if the cluster exists. */
   public void addBroker() {
-    String host = "broker" + (brokers.size() + 1);
+    String host = hostPrefix + (brokers.size() + 1);
     Supplier<BrokerIdentity> identity =
         () -> new BrokerIdentity(host + ":1", host + ":1", "", listBrokerSeeds(), credential);
     SimulatedBroker broker = new SimulatedBroker(shared, host, identity);
@@ -194,6 +229,20 @@ public final class SimulatedCluster {
               return repeatUntilSuccess(request);
             },
             task -> scheduler.scheduleAfterMs(RETRY_DELAY_MS, task));
+  }
+
+  private static List<String> listAddresses(String hostPrefix, int brokerCount) {
+    return IntStream.rangeClosed(1, brokerCount)
+        .mapToObj(number -> hostPrefix + number + ":1")
+        .toList();
+  }
+
+  /** Starts the first brokers, and returns the operator's client. */
+  private TillerClient startBrokers(String operatorHost) {
+    while (brokers.size() < seedAddresses.size()) {
+      addBroker();
+    }
+    return createTokenClient(createClientThread(operatorHost), getRootToken());
   }
 
   private TillerClient createClient(SimulatedThread thread, ClientSettings settings) {

@@ -93,6 +93,12 @@ final class Pipeline {
     cluster = new SimulatedCluster(scheduler, meters, fixedSettings);
   }
 
+  private Pipeline(Pipeline source, int brokerCount) {
+    seed = source.seed;
+    scheduler = source.scheduler;
+    cluster = source.cluster.startEmptyCopy(brokerCount);
+  }
+
   /** Returns the pipelines of the first seeds that draw three brokers. */
   static Stream<Pipeline> createPipelines() {
     return createConfiguredPipelines(Map.of());
@@ -127,6 +133,15 @@ final class Pipeline {
     if (message.queue().equals(INPUT)) {
       transaction.send(OUTPUT, message.key(), message.body());
     }
+  }
+
+  /** Starts other brokers, into which a backup of this pipeline can be restored. */
+  Pipeline startEmptyCopy(int brokerCount) {
+    return new Pipeline(this, brokerCount);
+  }
+
+  SimulatedCluster getCluster() {
+    return cluster;
   }
 
   AdminClient getAdmin() {

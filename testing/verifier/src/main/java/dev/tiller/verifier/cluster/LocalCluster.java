@@ -2,8 +2,11 @@ package dev.tiller.verifier.cluster;
 
 import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterOptions;
+import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.verifier.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,14 +138,25 @@ public final class LocalCluster implements AutoCloseable {
               .formatted(directory, Files.readAllLines(addressFile)));
     }
     brokers.forEach(LocalBroker::start);
-    if (isNew) {
+    // The brokers refuse a restore unless they are empty or already have that backup.
+    if (isNew || options.restoreOptions != null) {
       awaitBrokers(brokers, metrics -> true);
       try (TillerClient client = createClientBuilder().requestTimeout(READY_TIMEOUT).build()) {
-        client.getAdminClient().initCluster(List.copyOf(seeds), options.clusterOptions).join();
+        formCluster(client.getAdminClient());
       }
     }
     Files.write(addressFile, seeds);
     awaitBrokers(brokers, BrokerMetrics::ready);
+  }
+
+  private void formCluster(AdminClient admin) {
+    RestoreOptions restore = options.restoreOptions;
+    if (restore == null) {
+      admin.initCluster(List.copyOf(seeds), options.clusterOptions).join();
+    } else {
+      options.onRestoreProgress.accept(
+          admin.restoreCluster(List.copyOf(seeds), restore, options.onRestoreProgress).join());
+    }
   }
 
   private LocalBroker createBroker() {
@@ -201,6 +215,8 @@ public final class LocalCluster implements AutoCloseable {
     private int basePort;
     private UnaryOperator<ClientBuilder> clientCustomizer = UnaryOperator.identity();
     private ClusterOptions clusterOptions = ClusterOptions.DEFAULT;
+    private @Nullable RestoreOptions restoreOptions;
+    private Consumer<BackupProgress> onRestoreProgress = progress -> {};
     private boolean gracefulShutdown;
 
     private Builder(int brokerCount) {
@@ -237,6 +253,13 @@ public final class LocalCluster implements AutoCloseable {
     /** Sets the options with which a new cluster is initialized. */
     public Builder clusterOptions(ClusterOptions clusterOptions) {
       this.clusterOptions = clusterOptions;
+      return this;
+    }
+
+    /** Forms the cluster from a backup. {@code onProgress} also gets the result. */
+    public Builder restoreFrom(RestoreOptions options, Consumer<BackupProgress> onProgress) {
+      restoreOptions = options;
+      onRestoreProgress = onProgress;
       return this;
     }
 

@@ -1,0 +1,41 @@
+package dev.tiller.controller.backup;
+
+import dev.tiller.backup.LocationOpener;
+import dev.tiller.shard.RowRewriter;
+import dev.tiller.shard.replica.ReplicaStaging;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The parts of a broker that only backups and restores use.
+ *
+ * @param executor runs blocking tasks, several at a time
+ */
+public record BackupEnvironment(
+    Executor executor,
+    LocationOpener locations,
+    ReplicaStaging staging,
+    RowRewriter.Factory rewriters) {
+  /** The shards that a broker copies at once. The executor needs one more thread for manifests. */
+  public static final int CONCURRENT_TASK_COUNT = 4;
+
+  /** Work that must not run on an event loop. */
+  public interface BlockingTask<T> {
+    T call() throws IOException;
+  }
+
+  /** Runs {@code task} on the executor. Its exception fails the future, and not the broker. */
+  public <T> CompletableFuture<T> submitTask(BlockingTask<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          try {
+            result.complete(task.call());
+          } catch (IOException | RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+}
