@@ -38,4 +38,4 @@ must keep flowing. A bounded pause fails for a slower handler, and a further att
 No message is lost in these cases: it is parked or in the dead-letter queue, and a retry or redrive delivers it again.
 
 **Tests.** `LeaseTest.expiredLastAttemptAfterANackIsRepeatedOnceInIsolation`, and the three `crashSpares` tests in `CrashingHandlerScenarioTest`.
-Those of cases 1 and 3 are expected to fail, and so is `IsolationBacklogTest.messageIsNotDeliveredAgainAfterMaxAttemptsOfANackAndAnExpiry`.
+Those of cases 1 and 3, and `IsolationBacklogTest.expiredLastAttemptAfterANackIsRepeatedOnceInIsolation`, check the behaviour that the guarantees define: a shard cannot know the cause of a crash.

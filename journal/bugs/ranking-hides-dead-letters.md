@@ -16,4 +16,4 @@ A shard holds up to 4 GiB. Any sender can also set that header. It was discarded
 
 **Cost.** One new field in the response.
 
-**Tests.** `DeadLetterRankingScenarioTest`, `QueueIndexTest`. `LegacyRankingTest` is expected to fail.
+**Tests.** `DeadLetterRankingScenarioTest`, `QueueIndexTest`. `LegacyRankingTest` checks the limit for data of release 0.1.0, which the changelog states.

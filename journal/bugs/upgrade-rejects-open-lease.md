@@ -16,5 +16,5 @@ commit does not carry the state that it was computed from. In the second case, a
 
 **Cost.** None.
 
-**Test.** `LegacyLeaseTest`. `firstStateOfAKeyIsAcceptedInAQueueWithStates` is expected to fail, and `stateComputedFromADeletedStateIsRefused` is the
+**Test.** `LegacyLeaseTest`. `firstStateOfAKeyIsRefusedInAQueueWithStates` checks the limit that the changelog states, and `stateComputedFromADeletedStateIsRefused` is the
 case that it cannot be told from.

@@ -6,14 +6,15 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.shard.DiskReserve;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which last attempts are isolated, and how a backlog of them drains. */
 class IsolationBacklogTest {
@@ -54,10 +55,7 @@ class IsolationBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An expired last attempt after a nack is repeated, in case another message caused it",
-      withExceptions = AssertionError.class)
-  void messageIsNotDeliveredAgainAfterMaxAttemptsOfANackAndAnExpiry() {
+  void expiredLastAttemptAfterANackIsRepeatedOnceInIsolation() {
     cluster.sendMessages(DISPATCH, "k", "input");
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
     worker.nack(worker.takeOnlyGrant());
@@ -69,7 +67,13 @@ class IsolationBacklogTest {
     TestWorker nextWorker = cluster.subscribeWorker(DISPATCH, 1);
     cluster.loop.advanceMs(1000);
 
-    assertThat(nextWorker.takeGrants()).as("third delivery").isEmpty();
+    Grant repetition = nextWorker.takeOnlyGrant();
+    assertThat(repetition.getIsolated()).isTrue();
+    assertThat(repetition.getAttempt()).isEqualTo(2);
+    nextWorker.addCredit(1);
+    cluster.loop.advanceMs(2 * LEASE_MS);
+    assertThat(nextWorker.takeGrants()).as("fourth delivery").isEmpty();
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
   }
 
   @Test

@@ -18,8 +18,6 @@ import dev.tiller.shard.RowKey;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The row of a lease of data format 1 does not say whether a commit has changed the state. */
 class LegacyLeaseTest {
@@ -43,14 +41,13 @@ class LegacyLeaseTest {
     assertThat(failure.getDetail()).contains("may have replaced");
   }
 
+  /** The rows equal those after a deletion of the state, which must be refused. */
   @Test
-  @ExpectedToFail(
-      value = "The rows equal those after a deletion of the state, which must be refused",
-      withExceptions = AssertionFailedError.class)
-  void firstStateOfAKeyIsAcceptedInAQueueWithStates() throws InvalidProtocolBufferException {
+  void firstStateOfAKeyIsRefusedInAQueueWithStates() throws InvalidProtocolBufferException {
     commitState("other");
 
-    assertThat(commitStateAfterUpgrade().hasCommit()).isTrue();
+    assertThat(commitStateAfterUpgrade().getFailure().getCode())
+        .isEqualTo(FailureCode.LEASE_EXPIRED);
   }
 
   @Test

@@ -9,23 +9,20 @@ import com.google.common.collect.Maps;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.RankQueues;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Queue rows of data format 1 lack {@code has_dead_letters}. */
 class LegacyRankingTest {
   private final TestCluster cluster = new TestCluster();
 
+  /** Only a scan of the queue's messages would find the dead letters of data format 1. */
   @Test
-  @ExpectedToFail(
-      value = "Only a scan of the queue's messages would find its dead letters",
-      withExceptions = AssertionFailedError.class)
-  void formerDeadLetterQueueIsRanked() {
+  void formerDeadLetterQueueIsRankedOnlyWithItsFlag() {
     cluster.catalog.editSettings(
         DISPATCH, settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(BILLING));
     cluster.sendMessages(DISPATCH, "k", "poison");
@@ -47,7 +44,8 @@ class LegacyRankingTest {
                             .toByteString()
                         : value)));
 
-    assertThat(countRankedQueues()).isEqualTo(1);
+    assertThat(countRankedQueues()).isZero();
+    assertThat(cluster.sumStatistic(BILLING, ShardQueueStats::getReadyCount)).isEqualTo(1);
   }
 
   private int countRankedQueues() {

@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages whose handler ends the process, among others whose handlers take longer. */
 class CrashingHandlerScenarioTest {
@@ -101,20 +100,18 @@ class CrashingHandlerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An only attempt runs beside others, and no further one may follow",
-      withExceptions = AssertionError.class)
-  void crashSparesOtherMessagesWithOneAttempt() {
-    verifyCrashSparesHealthyMessage(/* maxAttempts= */ 1);
+  void crashUsesTheOnlyAttemptOfEveryMessageThatItsWorkerHolds() {
+    assertThat(listDeadLettersAfterCrashes(/* maxAttempts= */ 1))
+        .containsExactlyInAnyOrder(POISON, "healthy");
   }
 
   @Test
   void crashSparesALastAttemptAfterANack() {
-    verifyCrashSparesHealthyMessage(/* maxAttempts= */ 2);
+    assertThat(listDeadLettersAfterCrashes(/* maxAttempts= */ 2)).containsExactly(POISON);
   }
 
   /** The handler nacks every attempt of the healthy message but the last. */
-  private void verifyCrashSparesHealthyMessage(int maxAttempts) {
+  private List<String> listDeadLettersAfterCrashes(int maxAttempts) {
     Pipeline pipeline = createPipelineWithHealthyMessage(maxAttempts);
     pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
 
@@ -134,14 +131,11 @@ class CrashingHandlerScenarioTest {
                       return handleMessage(pipeline, application, message);
                     }));
 
-    assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+    return listDeadLetterKeys(pipeline);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A broker does not pause a caller's other receives during an isolated attempt",
-      withExceptions = AssertionError.class)
-  void crashSparesAnIsolatedAttemptOfAConcurrentReceive() {
+  void crashUsesAnIsolatedAttemptThatItsCallerRunsBesideAnotherReceive() {
     Pipeline pipeline = createPipelineWithHealthyMessage(2);
     // An earlier crash, which leaves the healthy message one attempt.
     pipeline.awaitResult(
@@ -157,7 +151,7 @@ class CrashingHandlerScenarioTest {
         application ->
             IntStream.range(0, 2).forEach(index -> receiveInLoop(pipeline, application, INPUT)));
 
-    assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+    assertThat(listDeadLetterKeys(pipeline)).containsExactlyInAnyOrder(POISON, "healthy");
   }
 
   private static Pipeline createPipelineWithHealthyMessage(int maxAttempts) {

@@ -8,6 +8,7 @@ import dev.tiller.client.Delivery;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.Worker;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QueueStats;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Ticket;
@@ -22,8 +23,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A consumer stops while a grant is on its way, and then its connection fails. */
 class LostGrantScenarioTest {
@@ -122,11 +121,12 @@ class LostGrantScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Until the lease expires, the shard cannot tell a lost grant from a crashed handler",
-      withExceptions = AssertionFailedError.class)
-  void lostGrantCostsNoAttemptAfterAPartitionBeyondItsLease() {
-    verifyAttemptAfterPartition(LEASE_DURATION.plusSeconds(30).toMillis());
+  void lostGrantCostsOneAttemptAfterAPartitionBeyondItsLease() {
+    Pipeline pipeline = loseGrantInPartition(LEASE_DURATION.plusSeconds(30).toMillis());
+
+    QueueStats stats = pipeline.getStats(INPUT);
+    assertThat(stats.failedAttemptTotal()).isEqualTo(1);
+    assertThat(stats.ready()).isEqualTo(1);
   }
 
   @Test
@@ -196,15 +196,17 @@ class LostGrantScenarioTest {
   }
 
   private static void verifyAttemptAfterPartition(long partitionMs) {
+    assertFirstAttemptIsReady(loseGrantInPartition(partitionMs));
+  }
+
+  private static Pipeline loseGrantInPartition(long partitionMs) {
     Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
     Application application = startApplication(pipeline);
     CompletableFuture<?> receive = application.getRequests().receive(INPUT, OPTIONS);
     loseGrant(pipeline, application, () -> receive.cancel(false));
     startPartition(pipeline, application, partitionMs);
-
     pipeline.runForMs(LEASE_DURATION.plusMinutes(1).toMillis());
-
-    assertFirstAttemptIsReady(pipeline);
+    return pipeline;
   }
 
   private static void verifyRevocationAfterReset(long partitionMs) {
