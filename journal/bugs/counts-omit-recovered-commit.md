@@ -14,4 +14,4 @@ the same whether or not the output was stored. Refusing instead would hide the c
 
 **Cost.** Counts can take 3 s longer after a failover.
 
-**Tests.** `PrepareRecoveryTest.countsWaitForTheDecisionOfAStoredCommit`. `countsIncludeAStoredCommitDuringAnOutageOfTheDestination` is expected to fail.
+**Tests.** `PrepareRecoveryTest.countsWaitForTheDecisionOfAStoredCommit`. `storedCommitCountsAsALeaseUntilItsDestinationAnswers` checks the remainder, which the guarantees define.

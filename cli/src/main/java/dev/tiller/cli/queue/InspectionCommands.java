@@ -47,6 +47,9 @@ final class InspectionCommands {
               .addRow("Ready:", stats.ready())
               .addRow("Leased:", stats.leased())
               .addRow("Delayed:", stats.delayed())
+              .addRow(
+                  "Deliverable keys:",
+                  (stats.deliverableKeysExact() ? "" : "about ") + stats.deliverableKeys())
               .addRow("Parked keys:", stats.parkedKeys())
               .addRow("Oldest:", QueueFormats.formatOldestAge(stats))
               .addRow("Outbox lag:", Durations.formatRounded(stats.outboxLag()))

@@ -9,6 +9,22 @@ import org.junit.jupiter.api.Test;
 
 class HttpMonitoringTest extends HttpFixture {
   @Test
+  void deliverableKeysOmitTheMessagesOfAParkedKey() {
+    sendMessage("'key':'parked','body':''");
+    postLease(receiveMessage(), "nack", "{'action':'park'}").expectSuccess();
+    for (String key : List.of("parked", "other", "other")) {
+      sendMessage("'key':'" + key + "','body':''");
+    }
+
+    assertThat(readQueueField("ready")).isEqualTo(4);
+    assertThat(readQueueField("deliverable_keys")).isEqualTo(1);
+    assertThat(http.get(queuePath).expectSuccess().get("deliverable_keys_exact").asBoolean())
+        .isTrue();
+    assertThat(http.get("/v1/queue-metrics?prefix=" + queue).body())
+        .contains("tiller_queue_deliverable_keys{queue=\"" + queue + "\"} 1\n");
+  }
+
+  @Test
   void everyMetricHasAHelpText() {
     for (int index = 0; index < 3; index++) {
       String text = HttpCaller.forBroker(cluster.getBroker(index)).get("/metrics").body();

@@ -3,7 +3,8 @@ package dev.tiller.client.admin;
 import java.time.Duration;
 
 /**
- * The counts of a queue, over all its shards.
+ * The counts of a queue, over all its shards. They are not a snapshot: each shard is read at its
+ * own time.
  *
  * @param ready messages that are due and not leased, including those of parked keys
  * @param storedTotal messages stored since the queue was created
@@ -14,6 +15,9 @@ import java.time.Duration;
  * @param outboxLag the age of the oldest output, on the queue's shards, that is not yet stored
  * @param oldestAgeExact false if the search for the oldest message reached a limit. {@code
  *     oldestAge} is then an upper bound, and the next request continues the search.
+ * @param deliverableKeys the keys that a worker could lease now, and so the number of further
+ *     handlers that would have work. Each unkeyed message is a key.
+ * @param deliverableKeysExact false while {@code deliverableKeys} is an estimate
  */
 public record QueueStats(
     long ready,
@@ -26,30 +30,6 @@ public record QueueStats(
     Duration oldestAge,
     int workers,
     Duration outboxLag,
-    boolean oldestAgeExact) {
-  /** Creates counts whose {@code oldestAge} is exact. */
-  public QueueStats(
-      long ready,
-      long leased,
-      long delayed,
-      long parkedKeys,
-      long storedTotal,
-      long committedTotal,
-      long failedAttemptTotal,
-      Duration oldestAge,
-      int workers,
-      Duration outboxLag) {
-    this(
-        ready,
-        leased,
-        delayed,
-        parkedKeys,
-        storedTotal,
-        committedTotal,
-        failedAttemptTotal,
-        oldestAge,
-        workers,
-        outboxLag,
-        true);
-  }
-}
+    boolean oldestAgeExact,
+    long deliverableKeys,
+    boolean deliverableKeysExact) {}

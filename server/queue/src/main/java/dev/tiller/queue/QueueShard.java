@@ -141,7 +141,7 @@ final class QueueShard implements KeyListener {
     components.add(deadLetterMover);
     components.add(stateSweeps);
     components.add(recordTrimmer);
-    components.add(new QueueStatistics(runtime, keys, outbox, subscriptions));
+    components.add(new QueueStatistics(runtime, metadata, keys, outbox, subscriptions));
     components.add(new MessagePeeker(runtime, keys, holds, outbox));
     components.add(
         new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()));

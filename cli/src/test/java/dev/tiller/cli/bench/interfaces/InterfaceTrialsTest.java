@@ -24,7 +24,8 @@ class InterfaceTrialsTest {
     byte[] body = messages.createMessage(0).body();
     body[99]++;
     messages.recordDelivery(body);
-    QueueStats stats = new QueueStats(0, 0, 0, 0, 1, 1, 0, Duration.ZERO, 0, Duration.ZERO);
+    QueueStats stats =
+        new QueueStats(0, 0, 0, 0, 1, 1, 0, Duration.ZERO, 0, Duration.ZERO, true, 0, true);
     assertThatThrownBy(() -> messages.verifyOutcome(stats)).hasMessageContaining("1 of 1 messages");
   }
 }

@@ -80,7 +80,14 @@ final class ShardConversions {
         (int)
             Math.max(Long.signum(leasedCount), findMaximum(parts, ShardQueueStats::getWorkerCount)),
         Duration.ofMillis(findMaximum(parts, ShardQueueStats::getOutboxLagMs)),
-        exactAgeMs == oldestAgeMs);
+        exactAgeMs == oldestAgeMs,
+        sumCounts(parts, ShardConversions::estimateDeliverableKeys),
+        parts.stream().allMatch(ShardQueueStats::getDeliverableKeyCountExact));
+  }
+
+  /** A broker of the previous release has no such count, and 0 would stop a queue's workers. */
+  private static long estimateDeliverableKeys(ShardQueueStats part) {
+    return part.hasDeliverableKeyCount() ? part.getDeliverableKeyCount() : part.getReadyCount();
   }
 
   static KeyInfo toKeyInfo(KeyDescription key) {

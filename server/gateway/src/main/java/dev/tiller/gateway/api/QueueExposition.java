@@ -23,6 +23,10 @@ final class QueueExposition {
               "Messages that are not yet due",
               QueueStats::delayed),
           new Family(
+              "tiller_queue_deliverable_keys",
+              "Keys that a worker could lease now",
+              QueueStats::deliverableKeys),
+          new Family(
               "tiller_queue_parked_keys",
               "Keys that wait for an operator to retry or discard their first message",
               QueueStats::parkedKeys),

@@ -54,6 +54,7 @@ export function createQueuePage(route) {
 function renderCounts(queue) {
   return createFigures({
     ...Object.fromEntries(Object.entries(COUNT_RENDERERS).map(([label, renderCount]) => [label, renderCount(queue)])),
+    "Deliverable keys": (queue.deliverable_keys_exact ? "" : "≈ ") + formatNumber(queue.deliverable_keys),
     Delayed: formatNumber(queue.delayed),
     "Outbox lag": formatDuration(queue.outbox_lag_ms),
     Committed: formatNumber(queue.committed_total),

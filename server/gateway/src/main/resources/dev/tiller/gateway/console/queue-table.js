@@ -6,7 +6,7 @@ export const COUNT_RENDERERS = {
   Leased: (queue) => formatNumber(queue.leased),
   "Parked keys": (queue) => highlightCount(queue.parked_keys, queue.parked_keys && "error"),
   "Oldest message": (queue) => (queue.oldest_age_exact ? "" : "≤ ") + formatDuration(queue.oldest_age_ms),
-  Workers: (queue) => highlightCount(queue.workers, queue.ready && !queue.workers && "warning"),
+  Workers: (queue) => highlightCount(queue.workers, queue.deliverable_keys && !queue.workers && "warning"),
 };
 
 export const createQueueLink = (name) => createLink(name, { page: "queue", queue: name });

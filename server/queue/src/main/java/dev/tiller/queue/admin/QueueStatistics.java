@@ -10,6 +10,7 @@ import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.ordering.DeliverableKeyCounter;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.OldestMessageFinder;
 import dev.tiller.queue.ordering.OldestMessageFinder.OldestTime;
@@ -21,6 +22,7 @@ import dev.tiller.queue.runtime.AdminRequestHandler;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RequestHandlers;
 import dev.tiller.queue.runtime.ShardComponent;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
 import java.util.ArrayList;
@@ -40,16 +42,22 @@ public final class QueueStatistics implements ShardComponent {
   private final Outbox outbox;
   private final Subscriptions subscriptions;
   private final OldestMessageFinder oldestMessages;
+  private final DeliverableKeyCounter deliverableKeys;
   private final QueueRanker ranker;
 
   /** Creates a reporter. */
   public QueueStatistics(
-      ShardRuntime runtime, KeyTable keys, Outbox outbox, Subscriptions subscriptions) {
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      Outbox outbox,
+      Subscriptions subscriptions) {
     this.runtime = runtime;
     this.keys = keys;
     this.outbox = outbox;
     this.subscriptions = subscriptions;
     oldestMessages = new OldestMessageFinder(runtime, keys);
+    deliverableKeys = new DeliverableKeyCounter(runtime, metadata, keys);
     ranker = new QueueRanker(runtime, keys);
   }
 
@@ -123,6 +131,7 @@ public final class QueueStatistics implements ShardComponent {
     DependentTask operation = new DependentTask();
     Map<QueueState, OldestTime> oldestTimes = new HashMap<>();
     for (QueueState queue : new LinkedHashSet<>(queues)) {
+      deliverableKeys.awaitCount(queue, operation);
       operation.addDependency();
       oldestMessages.findOldestTime(
           queue,
@@ -154,6 +163,8 @@ public final class QueueStatistics implements ShardComponent {
         .setLeasedCount(counts.getLeasedCount())
         .setDelayedCount(counts.getDelayedCount() + counts.getLegacyDelayedCount())
         .setParkedKeyCount(counts.getParkedKeyCount())
+        .setDeliverableKeyCount(deliverableKeys.countKeys(queue))
+        .setDeliverableKeyCountExact(deliverableKeys.isExact(queue))
         .setStoredTotal(counts.getStoredTotal())
         .setCommittedTotal(counts.getCommittedTotal())
         .setFailedAttemptTotal(counts.getFailedAttemptTotal())

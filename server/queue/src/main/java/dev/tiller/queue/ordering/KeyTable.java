@@ -339,6 +339,9 @@ public final class KeyTable {
         index.removeEntry(entry);
         entry.queue.unlinkResidentKey(entry);
         timers.setTimer(entry, 0);
+        if (entry.queue.spilledKeyCount != null) {
+          entry.queue.spilledKeyCount.onKeyEvicted(entry);
+        }
         pager.onKeyEvicted(entry);
         entry.queue.calibrateDepth();
       }
@@ -386,6 +389,9 @@ public final class KeyTable {
 
   private void applyRow(KeyEntry entry, KeyRow row) {
     entry.applyRow(row);
+    if (entry.queue.spilledKeyCount != null) {
+      entry.queue.spilledKeyCount.onKeyLoaded(entry);
+    }
     if (entry.isStuck() && !entry.hasStuckKeyRow) {
       markDirty(entry);
     }

@@ -47,6 +47,9 @@ public final class QueueState {
   /** Null while every key row is in memory. */
   @Nullable SpilledKeyTimes spilledKeyTimes;
 
+  /** Null until the queue's statistics are first requested. */
+  @Nullable SpilledKeyCount spilledKeyCount;
+
   /** Non-null while the error that a split left in the message count is being measured. */
   @Nullable MessageRecount recount;
 
