@@ -1,6 +1,12 @@
 package dev.tiller.cli.bench;
 
 import dev.tiller.cli.backup.RestoreSource;
+import dev.tiller.verifier.Waiting;
+import java.time.Duration;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.TillerClient;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.verifier.Json;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
@@ -105,6 +111,7 @@ public final class DevCommand implements Callable<Integer> {
       Files.deleteIfExists(clusterFile);
       spec.commandLine().getErr().printf("Starting %d brokers in %s%n", brokerCount, dataDirectory);
       try (LocalCluster cluster = builder.start()) {
+        finalizeUpgrade(cluster);
         ClusterFile content =
             new ClusterFile(
                 cluster.getBrokers().stream().map(BrokerEntry::describeBroker).toList());
@@ -115,6 +122,22 @@ public final class DevCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /** The directory may hold a cluster of the previous release. */
+  private void finalizeUpgrade(LocalCluster cluster) {
+    try (TillerClient client =
+        cluster.createClientBuilder().requestTimeout(Duration.ofMinutes(1)).build()) {
+      AdminClient admin = client.getAdminClient();
+      if (admin.getClusterStatus(false).join().featureLevel() < FeatureLevel.MAX) {
+        spec.commandLine().getErr().printf("Upgrading to feature level %d%n", FeatureLevel.MAX);
+        // The controller's first heartbeat from a ready broker may still be on its way.
+        Waiting.waitUntil(
+            () -> admin.getClusterStatus(false).join().brokers().stream().allMatch(ClusterStatus.Broker::up),
+            Duration.ofSeconds(30));
+        admin.upgradeCluster().join();
+      }
+    }
   }
 
   private void printCluster(ClusterFile content) {

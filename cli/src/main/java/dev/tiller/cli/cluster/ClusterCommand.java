@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ClusterCommand.InitCommand.class,
       StatusCommand.class,
+      UpgradeCommand.class,
       ClusterCommand.ConfigureCommand.class,
       ClusterCommand.SplitCommand.class,
       ClusterCommand.MoveCommand.class,

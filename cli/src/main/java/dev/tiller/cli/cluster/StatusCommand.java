@@ -86,6 +86,7 @@ final class StatusCommand extends ClientCommand {
                 "%d per shard, %d of the controller"
                     .formatted(status.replicaCount(), status.controllerReplicaCount()))
             .addRow("Controller:", "broker " + status.controllerLeaderId())
+            .addRow("Feature level:", describeLevel(status))
             .addRow("Balancing:", status.balancingEnabled() ? "on" : "off")
             .addRow("Queues:", status.queueCount()));
   }
@@ -97,6 +98,7 @@ final class StatusCommand extends ClientCommand {
                 "BROKER",
                 "ADDRESS",
                 "ZONE",
+                "RELEASE",
                 "STATE",
                 "LEADERS",
                 "REPLICAS",
@@ -108,6 +110,7 @@ final class StatusCommand extends ClientCommand {
           broker.brokerId(),
           broker.address(),
           broker.zone(),
+          describeRelease(broker),
           describeState(broker),
           broker.leaderCount(),
           broker.replicaCount(),
@@ -122,6 +125,24 @@ final class StatusCommand extends ClientCommand {
         printLine("Broker %d: %s.".formatted(broker.brokerId(), broker.fault()));
       }
     }
+  }
+
+  private static String describeLevel(ClusterStatus status) {
+    int level = status.featureLevel();
+    if (status.requiredProtocolVersion() > level) {
+      return "%d (rises to %d once every broker has confirmed the upgrade)"
+          .formatted(level, status.requiredProtocolVersion());
+    }
+    return status.brokers().stream().allMatch(broker -> broker.maxProtocolVersion() > level)
+        ? level + " (finalize the upgrade with 'tiller cluster upgrade')"
+        : Integer.toString(level);
+  }
+
+  private static @Nullable String describeRelease(ClusterStatus.Broker broker) {
+    if (!broker.release().isEmpty()) {
+      return broker.release();
+    }
+    return broker.maxProtocolVersion() == 0 ? null : "protocol " + broker.maxProtocolVersion();
   }
 
   private static String describeState(ClusterStatus.Broker broker) {

@@ -1,5 +1,6 @@
 package dev.tiller.client.admin;
 
+import dev.tiller.client.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,12 @@ public interface AdminClient {
 
   /** Returns the controller's view of the brokers and shards. */
   CompletableFuture<ClusterStatus> getClusterStatus(boolean includeHealthyShards);
+
+  /**
+   * Finalizes a rolling upgrade to this client's release, which enables its features and cannot be
+   * undone. Fails with {@link ErrorCode#CONFLICT} while a broker is down or of the previous release.
+   */
+  CompletableFuture<Void> upgradeCluster();
 
   /** Sets the number of the controller's replicas to 1, 3 or 5. */
   CompletableFuture<Void> setControllerReplicaCount(int replicaCount);

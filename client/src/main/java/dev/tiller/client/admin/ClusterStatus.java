@@ -6,11 +6,16 @@ import java.util.List;
 /**
  * The controller's view of the cluster.
  *
+ * @param featureLevel the highest level whose features are available
+ * @param requiredProtocolVersion brokers below it are refused. It exceeds {@code featureLevel} while
+ *     {@link AdminClient#upgradeCluster} waits for a broker.
  * @param replicaCount the intended number of replicas per shard
  * @param shardCount all shards, including the controller's and those left out of {@code shards}
  */
 public record ClusterStatus(
     String clusterId,
+    int featureLevel,
+    int requiredProtocolVersion,
     int replicaCount,
     int controllerReplicaCount,
     boolean balancingEnabled,
@@ -27,6 +32,7 @@ public record ClusterStatus(
    * @param draining replicas are moving away; the broker is drained once {@code replicaCount} is 0
    * @param leaderOperationsPerSecond messages stored or committed by the shards that it leads
    * @param replicaOperationsPerSecond the same for all shards of which it has a replica
+   * @param release such as "0.4.0", or empty if the broker or the controller's leader is older
    * @param fault what is wrong with it although it is up, or empty
    */
   public record Broker(
@@ -41,6 +47,7 @@ public record ClusterStatus(
       long leaderOperationsPerSecond,
       long replicaOperationsPerSecond,
       long storedBytes,
+      String release,
       int maxProtocolVersion,
       String fault) {}
 

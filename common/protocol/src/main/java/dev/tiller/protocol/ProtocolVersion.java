@@ -15,6 +15,11 @@ public final class ProtocolVersion {
     return Hello.newBuilder().setMinVersion(MIN).setMaxVersion(MAX).setToken(token);
   }
 
+  /** Starts a broker's first frame, which a peer below the cluster's required version refuses. */
+  public static Hello.Builder createBrokerHello(String credential, int requiredVersion) {
+    return createHello(credential).setFromBroker(true).setMinVersion(Math.max(MIN, requiredVersion));
+  }
+
   /** Returns whether {@code hello} and a broker's {@code clusterId} name different clusters. */
   public static boolean isOtherCluster(Hello hello, String clusterId) {
     return !clusterId.isEmpty()

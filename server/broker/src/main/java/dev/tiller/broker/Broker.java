@@ -244,8 +244,7 @@ public final class Broker {
   }
 
   private Hello createHello() {
-    return ProtocolVersion.createHello(identity.credential().secret())
-        .setFromBroker(true)
+    return ProtocolVersion.createBrokerHello(identity.credential().secret(), agent.getRequiredVersion())
         .setClusterId(agent.getClusterId())
         .build();
   }
@@ -289,6 +288,11 @@ public final class Broker {
     @Override
     public @Nullable String findAddress(int brokerId) {
       return agent.findBrokerAddress(brokerId);
+    }
+
+    @Override
+    public int getRequiredVersion() {
+      return agent.getRequiredVersion();
     }
 
     @Override

@@ -57,10 +57,12 @@ record HelloHandler(
     if (!credential.matchesSecret(hello.getToken())) {
       connection.closeWithFailure(
           FailureCode.UNAUTHENTICATED, "the cluster credential does not match");
-    } else if (hello.hasReplication()) {
-      serveReplication(connection, hello.getReplication());
-    } else {
-      serveRequests(connection, hello, BuiltInPrincipal.BROKER);
+    } else if (connection.enforceVersion(agent::getRequiredVersion)) {
+      if (hello.hasReplication()) {
+        serveReplication(connection, hello.getReplication());
+      } else {
+        serveRequests(connection, hello, BuiltInPrincipal.BROKER);
+      }
     }
   }
 

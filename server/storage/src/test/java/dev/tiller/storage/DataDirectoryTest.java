@@ -70,10 +70,10 @@ class DataDirectoryTest {
   void otherFormatVersionIsRefusedButNotReportedAsCorruption() throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
-      Files.writeString(formatFile, DataDirectory.formatVersionLine(4));
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(5));
       assertThatThrownBy(directory::openReadOnlyStore)
           .isExactlyInstanceOf(StorageException.class)
-          .hasMessageContaining("format version 4");
+          .hasMessageContaining("format version 5");
 
       Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 4 "));
       assertThatThrownBy(directory::openReadOnlyStore).isInstanceOf(CorruptionException.class);
@@ -81,8 +81,8 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void earlierFormatIsMarkedAsVersion3BeforeItCanBeWritten(int version) throws IOException {
+  @ValueSource(ints = {1, 2, 3})
+  void earlierFormatIsMarkedAsVersion4BeforeItCanBeWritten(int version) throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
       Files.writeString(formatFile, DataDirectory.formatVersionLine(version));
@@ -91,7 +91,7 @@ class DataDirectoryTest {
       assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(version));
 
       directory.openCheckpointStore(RocksDbSettings.DEFAULTS, new SimpleMeterRegistry()).close();
-      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(3));
+      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(4));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tiller.simulator;
 
+import java.util.concurrent.CompletableFuture;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedCluster;
@@ -31,6 +33,9 @@ public final class Simulation {
 
   private static final int FAULT_PHASE_MS = 6000;
 
+  /** One seed in this many starts at the previous feature level, and is upgraded under faults. */
+  private static final int UPGRADE_SEED_INTERVAL = 4;
+
   private Simulation() {}
 
   /** Runs a seed. The same seed gives the same run, with or without a trace. */
@@ -39,8 +44,11 @@ public final class Simulation {
     MeterRegistry meters = new SimpleMeterRegistry();
     Throwable failure = null;
     try {
+      boolean upgrades = seed % UPGRADE_SEED_INTERVAL == 0;
+      Map<String, String> settings =
+          upgrades ? Map.of("control.initial-feature-level", Integer.toString(FeatureLevel.V3)) : Map.of();
       runAndCheck(
-          new SimulatedCluster(scheduler, meters, Map.of(), new ClusterCredential("secret")));
+          new SimulatedCluster(scheduler, meters, settings, new ClusterCredential("secret")), upgrades);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       failure = error;
     }
@@ -58,12 +66,14 @@ public final class Simulation {
     return new Result(seed, failure, scheduler.getCounts());
   }
 
-  private static void runAndCheck(SimulatedCluster cluster) {
+  private static void runAndCheck(SimulatedCluster cluster, boolean upgrades) {
     History history = new History(cluster.getScheduler());
     Workload workload = new Workload(cluster, history);
     ReplicaInspector inspector = new ReplicaInspector(cluster);
     try {
+      CompletableFuture<Void> upgrade = upgrades ? scheduleUpgrade(cluster) : CompletableFuture.completedFuture(null);
       new FaultInjector(cluster, workload).injectFaults(FAULT_PHASE_MS);
+      cluster.awaitResult(upgrade);
       workload.drainQueues();
       List<String> violations = history.findViolations();
       if (!violations.isEmpty()) {
@@ -76,5 +86,13 @@ public final class Simulation {
       cluster.getScheduler().writeTrace(inspector::describeReplicas);
       throw failure;
     }
+  }
+
+  private static CompletableFuture<Void> scheduleUpgrade(SimulatedCluster cluster) {
+    Scheduler scheduler = cluster.getScheduler();
+    int delayMs = scheduler.getRandom().nextInt(FAULT_PHASE_MS);
+    return CompletableFuture.runAsync(() -> {}, task -> scheduler.scheduleAfterMs(delayMs, task))
+        .thenCompose(unused -> cluster.repeatUntilSuccess(cluster.getAdmin()::upgradeCluster))
+        .thenRun(() -> scheduler.addCount("operator.upgrade", 1));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.client.internal.admin;
 
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterStatus;
@@ -113,6 +114,8 @@ final class ControlConversions {
     ClusterReport report = response.getClusterReport();
     return new ClusterStatus(
         report.getClusterId(),
+        FeatureLevel.decodeLevel(report.getFeatureLevel()),
+        FeatureLevel.decodeLevel(report.getRequiredVersion()),
         report.getReplicaCount(),
         report.getControllerReplicaCount(),
         report.getBalancingEnabled(),
@@ -196,6 +199,7 @@ final class ControlConversions {
         report.getLeaderOperationsPerS(),
         report.getReplicaOperationsPerS(),
         report.getStoredBytes(),
+        report.getRelease(),
         report.getMaxProtocolVersion(),
         report.getFault());
   }

@@ -1,5 +1,7 @@
 package dev.tiller.client.internal.admin;
 
+import dev.tiller.protocol.wire.UpgradeCluster;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
@@ -183,6 +185,35 @@ public final class DefaultAdminClient implements AdminClient {
             .setGetClusterStatus(
                 GetClusterStatus.newBuilder().setOmitHealthyShards(!includeHealthyShards)),
         ControlConversions::toClusterStatus);
+  }
+
+  @Override
+  public CompletableFuture<Void> upgradeCluster() {
+    return ClientCall.start(
+        context,
+        operation ->
+            callController(
+                operation,
+                ControllerRequest.newBuilder()
+                    .setGetClusterStatus(GetClusterStatus.newBuilder().setOmitHealthyShards(true)),
+                operation.afterRead(
+                    response -> requestUpgrade(operation, response.getController().getClusterReport()))));
+  }
+
+  /** A controller of protocol version 3 would only report the request as unknown. */
+  private static void requestUpgrade(ClientCall<Void> operation, ClusterReport report) {
+    if (report.getFeatureLevel() == 0) {
+      operation.fail(new TillerException(
+          ErrorCode.CONFLICT,
+          "broker %d, which leads the controller, still runs the previous release; upgrade it first"
+              .formatted(report.getControllerLeaderId())));
+      return;
+    }
+    callController(
+        operation,
+        ControllerRequest.newBuilder()
+            .setUpgradeCluster(UpgradeCluster.newBuilder().setFeatureLevel(FeatureLevel.MAX)),
+        operation.afterWrite(response -> operation.complete(null)));
   }
 
   @Override

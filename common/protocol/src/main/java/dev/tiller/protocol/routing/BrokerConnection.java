@@ -250,12 +250,16 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
 
   /** Names the broker of another release, which may not be the one that the caller chose. */
   private Failure explainRefusal(Failure refusal) {
-    return refusal.getCode() != FailureCode.UNSUPPORTED_VERSION
-        ? refusal
+    if (refusal.getCode() != FailureCode.UNSUPPORTED_VERSION) {
+      return refusal;
+    }
+    String detail = "connection to %s: %s".formatted(address, refusal.getDetail());
+    // A broker retries: another replica may lead, and the peer may be upgraded.
+    return handshake.createHello().getFromBroker()
+        ? Failures.create(FailureCode.UNAVAILABLE, detail)
         : Failures.create(
             refusal.getCode(),
-            "connection to %s: %s; upgrade all brokers and this client to the same release"
-                .formatted(address, refusal.getDetail()));
+            detail + "; upgrade all brokers and this client to the same release");
   }
 
   private void onHelloAccepted(ConnectionStatus status) {

@@ -1,5 +1,6 @@
 package dev.tiller.broker.connection;
 
+import java.util.function.IntSupplier;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.ProtocolVersion;
@@ -37,6 +38,7 @@ public final class AcceptedConnection implements ConnectionHandler {
   private @Nullable FrameReceiver receiver;
   private boolean fromClient;
   private int version;
+  private IntSupplier requiredVersion = () -> 0;
   private boolean closed;
 
   /** {@code helloHandler} must call {@link #completeHandshake} or {@link #closeWithFailure}. */
@@ -72,6 +74,26 @@ public final class AcceptedConnection implements ConnectionHandler {
     fromClient = true;
     limitBuffers(connection);
     return true;
+  }
+
+  /**
+   * Closes a broker's connection, now or at its next frame, once its protocol version is below
+   * {@code clusterVersion}. Returns whether the connection remains open.
+   */
+  public boolean enforceVersion(IntSupplier clusterVersion) {
+    requiredVersion = clusterVersion;
+    return !closeIfOutdated();
+  }
+
+  private boolean closeIfOutdated() {
+    boolean isOutdated = version < requiredVersion.getAsInt();
+    if (isOutdated) {
+      closeWithFailure(
+          FailureCode.UNSUPPORTED_VERSION,
+          "the cluster was upgraded and requires protocol version %d of its brokers, but the caller has version %d"
+              .formatted(requiredVersion.getAsInt(), version));
+    }
+    return isOutdated;
   }
 
   boolean isFromClient() {
@@ -120,6 +142,9 @@ public final class AcceptedConnection implements ConnectionHandler {
   @Override
   public void onFrame(SharedBuffer frame) {
     slowFrames.recordCompleteFrame();
+    if (closeIfOutdated()) {
+      return;
+    }
     try {
       if (receiver != null) {
         for (ConnectionSlots.Slot slot : slots) {

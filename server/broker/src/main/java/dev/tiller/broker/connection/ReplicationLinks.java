@@ -34,6 +34,11 @@ public final class ReplicationLinks implements PeerLink {
     /** Returns a peer's address, or null if it is not known. */
     @Nullable String findAddress(int brokerId);
 
+    /** Returns the protocol version below which a peer must receive no frame, or 0. */
+    default int getRequiredVersion() {
+      return 0;
+    }
+
     /** Returns the Hello with which this broker identifies itself. */
     Hello createHello();
   }
@@ -96,6 +101,10 @@ public final class ReplicationLinks implements PeerLink {
     private long reconnectAtMs = Long.MIN_VALUE;
     private long confirmationDeadlineMs = Long.MAX_VALUE;
     private int refusalCount;
+
+    /** The negotiated protocol version, or until then the lowest one that the Hello allows. */
+    private int version;
+
     private boolean established;
 
     Link(int loopIndex, int peerId) {
@@ -110,7 +119,9 @@ public final class ReplicationLinks implements PeerLink {
       if (connection == null && nowMs >= reconnectAtMs) {
         openConnection();
       }
-      if (connection != null) {
+      if (connection != null && version < directory.getRequiredVersion()) {
+        connection.close();
+      } else if (connection != null) {
         connection.send(frameParts);
         closeIfUnconfirmed(connection, nowMs);
       }
@@ -130,6 +141,7 @@ public final class ReplicationLinks implements PeerLink {
       confirmationDeadlineMs = Long.MAX_VALUE;
       try {
         ConnectionStatus response = ConnectionStatus.parseFrom(frame.copyToByteString());
+        version = Math.max(version, response.getVersion());
         refusalCount = response.hasConnectionFailure() ? refusalCount + 1 : 0;
         if (refusalCount == REFUSALS_BEFORE_WARNING) {
           LOG.warn(
@@ -174,6 +186,7 @@ public final class ReplicationLinks implements PeerLink {
       connection =
           new HedgedConnection(loop, network, address, hello, CONFIRMATION_TIMEOUT_MS, this);
       established = false;
+      version = hello.getMinVersion();
     }
   }
 }

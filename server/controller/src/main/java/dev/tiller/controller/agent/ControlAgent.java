@@ -172,6 +172,11 @@ public final class ControlAgent implements AutoCloseable {
     return context.getClusterId();
   }
 
+  /** Returns the protocol version below which other brokers must be refused, or 0. */
+  public int getRequiredVersion() {
+    return metadata.getCluster().getRequiredVersion();
+  }
+
   /** Returns a live view of the queue catalog. */
   public Catalog getCatalog() {
     return new RefreshingCatalog(metadata, synchronizer);

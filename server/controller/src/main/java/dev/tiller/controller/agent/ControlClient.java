@@ -181,8 +181,7 @@ final class ControlClient {
   }
 
   private Hello createHello() {
-    return ProtocolVersion.createHello(configuration.credential())
-        .setFromBroker(true)
+    return ProtocolVersion.createBrokerHello(configuration.credential(), metadata.getCluster().getRequiredVersion())
         .setClusterId(metadata.getCluster().getClusterId())
         .build();
   }

@@ -159,6 +159,8 @@ final class HeartbeatSender {
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
             .addAllLoopTimes(context.environment().replicas().listLoopTimes())
+            .setSavedRequiredVersion(context.membership().getSavedRequiredVersion())
+            .setRelease(ReleaseVersion.CURRENT)
             .setMaxProtocolVersion(ProtocolVersion.MAX);
     unreportedFailures.clear();
     context

@@ -1,5 +1,6 @@
 package dev.tiller.controller.agent;
 
+import dev.tiller.controller.wire.ClusterRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.metadata.ClusterMetadata;
@@ -27,6 +28,7 @@ final class Membership {
   private volatile int durableBrokerId;
   private int lastSavedBrokerId;
   private int savedRemovalCount;
+  private int savedRequiredVersion;
   private boolean isProvisional;
   private boolean isIdDiscarded;
   private boolean saveScheduled;
@@ -60,6 +62,11 @@ final class Membership {
   /** Returns the number of brokers that the durable copy of the metadata has removed. */
   int getSavedRemovalCount() {
     return savedRemovalCount;
+  }
+
+  /** Returns the protocol version that this broker requires of its peers even after a restart. */
+  int getSavedRequiredVersion() {
+    return savedRequiredVersion;
   }
 
   /** Returns whether the cache may lack what an earlier disk of this broker had saved. */
@@ -127,11 +134,15 @@ final class Membership {
     int previousLastBrokerId = metadata.getCluster().getLastBrokerId();
     int previousBrokerCount = metadata.getBrokers().size();
     boolean hasCompletedJoin = update.records().stream().anyMatch(this::completesJoin);
+    ClusterRecord previousCluster = metadata.getCluster();
     if (!metadata.applyUpdate(update)) {
       return;
     }
+    boolean hasNewLevel =
+        metadata.getCluster().getRequiredVersion() > previousCluster.getRequiredVersion()
+            || metadata.getCluster().getFeatureLevel() > previousCluster.getFeatureLevel();
     if (assignedBrokerId != 0
-        && (metadata.getCluster().getLastBrokerId() > previousLastBrokerId
+        && (hasNewLevel || metadata.getCluster().getLastBrokerId() > previousLastBrokerId
             || metadata.getBrokers().size() < previousBrokerCount
             || hasCompletedJoin)) {
       // Moves to a new broker wait for this, and SoleControllerCheck relies on the saved brokers.
@@ -139,7 +150,7 @@ final class Membership {
     } else if (assignedBrokerId != 0 && needsSave) {
       scheduleSave();
     }
-    if (update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
+    if (hasNewLevel || update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
       onTopologyChanged.run();
     }
   }
@@ -176,6 +187,7 @@ final class Membership {
     isProvisional = saved.getProvisional();
     lastSavedBrokerId = getLastConfirmedBrokerId();
     savedRemovalCount = metadata.countRemovedBrokers();
+    savedRequiredVersion = metadata.getCluster().getRequiredVersion();
     assignedBrokerId = saved.getBrokerId();
     durableBrokerId = assignedBrokerId;
   }
@@ -204,6 +216,7 @@ final class Membership {
   private void saveMembership(Runnable onSaved) {
     int lastBrokerId = getLastConfirmedBrokerId();
     int removalCount = metadata.countRemovedBrokers();
+    int requiredVersion = metadata.getCluster().getRequiredVersion();
     nextSaveMs =
         environment.loop().getMonotonicMs() + configuration.settings().cacheSaveIntervalMs();
     SavedMembership saved =
@@ -218,6 +231,7 @@ final class Membership {
         unused -> {
           lastSavedBrokerId = Math.max(lastSavedBrokerId, lastBrokerId);
           savedRemovalCount = Math.max(savedRemovalCount, removalCount);
+          savedRequiredVersion = Math.max(savedRequiredVersion, requiredVersion);
           durableBrokerId = assignedBrokerId;
           joinActions.forEach(Runnable::run);
           joinActions.clear();

@@ -1,5 +1,6 @@
 package dev.tiller.controller.service;
 
+import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BrokerRecord;
@@ -87,6 +88,8 @@ final class ClusterReporter {
             .setBalancingEnabled(cluster.getBalancingEnabled())
             .setControllerLeaderId(
                 metadata.getShardAt(RouteKeys.CONTROLLER_KEY).getRoute().getLeaderId())
+            .setFeatureLevel(metadata.getFeatureLevel())
+            .setRequiredVersion(Math.max(ProtocolVersion.MIN, cluster.getRequiredVersion()))
             .setQueueCount(metadata.getQueues().size())
             .setShardCount(metadata.getShards().size());
     Map<Integer, BrokerReport.Builder> brokers = new LinkedHashMap<>();
@@ -144,6 +147,7 @@ final class ClusterReporter {
         .setHeartbeatAgeMs(observer.getSilenceMs(brokerId))
         .setStoredBytes(
             heartbeat.getReplicasList().stream().mapToLong(ReplicaReport::getStoredBytes).sum())
+        .setRelease(heartbeat.getRelease())
         .setMaxProtocolVersion(heartbeat.getMaxProtocolVersion());
   }
 

@@ -37,6 +37,7 @@ final class RequestDispatcher {
   private final HeartbeatResponder heartbeats;
   private final ClusterAdministration administration;
   private final ClusterReporter reporter;
+  private final UpgradeFinalizer upgrades;
 
   /** Assembles the parts of the controller and starts its planning rounds. */
   RequestDispatcher(
@@ -60,6 +61,7 @@ final class RequestDispatcher {
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer, operations, settings);
+    upgrades = new UpgradeFinalizer(store, observer, loop, settings);
     new PlanningLoop(metadata, observer, operations, heartbeats, queues, loop, settings)
         .scheduleRound();
   }
@@ -77,7 +79,7 @@ final class RequestDispatcher {
         rows.afterCommit(() -> call.fail(Failures.TOKEN_REVOKED));
         return;
       }
-      if (request.hasGetClusterStatus() && reporter.isAwaitingHeartbeats()) {
+      if ((request.hasGetClusterStatus() || request.hasUpgradeCluster()) && reporter.isAwaitingHeartbeats()) {
         // The report would list running brokers as down, and their shards as leaderless.
         loop.schedule(settings.heartbeatIntervalMs() / 5, () -> dispatchCall(call));
         return;
@@ -93,6 +95,10 @@ final class RequestDispatcher {
       Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
       if (request.hasDeleteQueue() || request.hasRevokeToken()) {
         confirmVersion(metadata.getLastDeletionVersion(), call, respond);
+      } else if (request.hasUpgradeCluster()) {
+        rows.afterCommit(
+            () ->
+                upgrades.awaitLevel(call, () -> confirmVersion(metadata.getVersion(), call, respond)));
       } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
         // A retry changes nothing, but must wait for the change that its first attempt made.
         confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
@@ -171,6 +177,7 @@ final class RequestDispatcher {
       case DRAIN_BROKER -> administration.drainBroker(request.getDrainBroker());
       case REMOVE_BROKER -> administration.removeBroker(request.getRemoveBroker().getBrokerId());
       case CONFIGURE_CLUSTER -> administration.configureCluster(request.getConfigureCluster());
+      case UPGRADE_CLUSTER -> upgrades.requireVersion(request.getUpgradeCluster().getFeatureLevel());
       case SPLIT_SHARD -> administration.splitShard(request.getSplitShard());
       case MOVE_REPLICA -> administration.moveReplica(request.getMoveReplica());
       case TRANSFER_LEADER -> administration.transferLeader(request.getTransferLeader());
@@ -187,6 +194,7 @@ final class RequestDispatcher {
     switch (request.getBodyCase()) {
       case HEARTBEAT -> {
         administration.acceptHeartbeat(call, request.getHeartbeat());
+        upgrades.raiseLevelIfConfirmed();
         return;
       }
       case JOIN_CLUSTER ->

@@ -29,6 +29,7 @@ final class WriteGuard {
     switch (request.getBodyCase()) {
       case DRAIN_BROKER ->
           runWrite(ticket, getBrokerObject(request.getDrainBroker().getBrokerId()), write);
+      case UPGRADE_CLUSTER -> runWrite(ticket, "feature level", write);
       case CONFIGURE_CLUSTER -> runWrite(ticket, "cluster", write);
       case MOVE_REPLICA ->
           runWrite(ticket, "shard " + request.getMoveReplica().getShardId(), write);

@@ -137,6 +137,7 @@ function renderStatus(cluster) {
         Queues: formatNumber(cluster.queue_count),
         Shards: formatNumber(cluster.shard_count),
         "Replicas per shard": cluster.replica_count,
+        "Feature level": cluster.feature_level,
         Controller: `Broker ${cluster.controller_leader_id}`,
       }),
     ),
@@ -146,6 +147,8 @@ function renderStatus(cluster) {
         ID: (broker) => broker.broker_id,
         Address: (broker) => broker.address,
         Zone: (broker) => broker.zone || "–",
+        Release: (broker) =>
+          broker.release || (broker.max_protocol_version ? `Protocol ${broker.max_protocol_version}` : "–"),
         Status: renderBrokerStatus,
         Replicas: (broker) => broker.replica_count,
         Leaders: (broker) => broker.leader_count,

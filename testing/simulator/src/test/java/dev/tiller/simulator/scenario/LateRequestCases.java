@@ -98,6 +98,7 @@ final class LateRequestCases {
         new Case("create_token", "a revocation", LateRequestCases::createThenRevoke),
         new Case("revoke_token", "a creation", LateRequestCases::revokeThenCreate),
         new Case("configure_cluster", "the opposite", LateRequestCases::configureTwice),
+        new Case("upgrade_cluster", "a configuration", LateRequestCases::upgradeThenConfigure),
         new Case("drain_broker", "a cancellation", LateRequestCases::drainThenCancel),
         new Case("join_cluster", "a removal", LateRequestCases::joinThenRemove),
         new Case("heartbeat", "a removal", LateRequestCases::joinThenRemove),
@@ -286,6 +287,12 @@ final class LateRequestCases {
   private Runnable configureTwice() {
     awaitResult(admin.setBalancingEnabled(true));
     return () -> awaitResult(admin.setBalancingEnabled(false));
+  }
+
+  /** {@link UpgradeScenarioTest} delays a request that was refused. */
+  private Runnable upgradeThenConfigure() {
+    awaitResult(admin.upgradeCluster());
+    return configureTwice();
   }
 
   private Runnable drainThenCancel() {

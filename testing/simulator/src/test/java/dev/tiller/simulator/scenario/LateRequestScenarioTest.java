@@ -126,7 +126,7 @@ class LateRequestScenarioTest {
   }
 
   /** Sends those of the brokers or the others, and reads no response. */
-  private static void sendCopies(Pipeline pipeline, List<SentRequest> copies, boolean fromBroker) {
+  static void sendCopies(Pipeline pipeline, List<SentRequest> copies, boolean fromBroker) {
     EventLoop loop = pipeline.startApplication().thread();
     ConnectionPool pool =
         new ConnectionPool(

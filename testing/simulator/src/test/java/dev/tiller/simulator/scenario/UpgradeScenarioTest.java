@@ -1,5 +1,18 @@
 package dev.tiller.simulator.scenario;
 
+import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
+import java.util.ArrayList;
+import java.util.List;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Ping;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +39,111 @@ class UpgradeScenarioTest {
         .hasMessageContaining("UNSUPPORTED_VERSION")
         .hasMessageContaining("a timer needs feature level 4, but the cluster is at level 3")
         .hasMessageContaining("tiller cluster upgrade");
+  }
+
+  @Test
+  void upgradeEnablesTheFeaturesForAConnectedClient() {
+    Pipeline pipeline = createPipeline(FeatureLevel.V3);
+    List<Pipeline.Application> applications =
+        pipeline.listBrokers().stream().map(seed -> pipeline.startApplication(List.of(seed))).toList();
+    assertThat(applications)
+        .map(application -> pipeline.awaitErrorCode(requireLevel(application)))
+        .containsOnly(ErrorCode.UNSUPPORTED_VERSION);
+    pipeline.saveMessages(Pipeline.KEY, "ab");
+
+    pipeline.awaitResult(pipeline.getAdmin().upgradeCluster());
+
+    applications.forEach(application -> pipeline.awaitResult(requireLevel(application)));
+    assertThat(readStatus(pipeline).brokers())
+        .allSatisfy(broker -> assertThat(broker.release()).matches("\\d+\\.\\d+\\.\\d+.*"));
+    pipeline.verifyEffects(Map.of(Pipeline.KEY, "ab"));
+  }
+
+  @Test
+  void refusedUpgradeHasNoEffectEvenIfItsRequestIsRepeatedLater() {
+    Pipeline pipeline = createPipeline(FeatureLevel.V3);
+    SimulatedBroker follower = findControllerFollower(pipeline);
+    follower.crashProcess(false);
+    pipeline.runForMs(10_000);
+    List<SentRequest> copies = new ArrayList<>();
+    pipeline
+        .getNetwork()
+        .setRequestListener(
+            request -> {
+              if (ProtobufRequest.unwrapRequest(request.body()).getController().hasUpgradeCluster()) {
+                copies.add(request);
+              }
+            });
+
+    assertThatThrownBy(() -> pipeline.awaitResult(pipeline.getAdmin().upgradeCluster()))
+        .hasMessageContaining("CONFLICT")
+        .hasMessageContaining("are down");
+
+    pipeline.getNetwork().setRequestListener(null);
+    follower.startProcess();
+    pipeline.runForMs(60_000);
+    assertThat(copies).isNotEmpty();
+    LateRequestScenarioTest.sendCopies(pipeline, copies, false);
+    pipeline.runForMs(5000);
+    assertThat(readStatus(pipeline).requiredProtocolVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void levelRisesOnlyOnceEveryBrokerHasSavedTheRequiredVersion() {
+    Pipeline pipeline = createPipeline(FeatureLevel.V3);
+    SimulatedBroker follower = findControllerFollower(pipeline);
+    follower.crashProcess(false);
+
+    assertThatThrownBy(() -> pipeline.awaitResult(pipeline.getAdmin().upgradeCluster()))
+        .hasMessageContaining("OUTCOME_UNKNOWN");
+    assertThat(readStatus(pipeline))
+        .extracting(ClusterStatus::featureLevel, ClusterStatus::requiredProtocolVersion)
+        .containsExactly(3, 4);
+
+    // Another leader takes the second step, without a request.
+    pipeline.listBrokers().forEach(broker -> broker.crashProcess(false));
+    pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
+    pipeline.runForMs(20_000);
+    assertThat(readStatus(pipeline).featureLevel()).isEqualTo(4);
+  }
+
+  @Test
+  void upgradeDisconnectsOldBrokersButNotOldClients() {
+    Pipeline pipeline = createPipeline(FeatureLevel.V3);
+    ConnectionPool oldBroker = connectWithVersion3(pipeline, true);
+    ConnectionPool oldClient = connectWithVersion3(pipeline, false);
+    assertThat(sendPing(pipeline, oldBroker).hasFailure()).isFalse();
+    assertThat(sendPing(pipeline, oldClient).hasFailure()).isFalse();
+
+    pipeline.awaitResult(pipeline.getAdmin().upgradeCluster());
+
+    assertThat(sendPing(pipeline, oldClient).hasFailure()).isFalse();
+    assertThat(sendPing(pipeline, connectWithVersion3(pipeline, false)).hasFailure()).isFalse();
+    for (ConnectionPool pool : List.of(oldBroker, connectWithVersion3(pipeline, true))) {
+      assertThat(sendPing(pipeline, pool).getFailure().getDetail())
+          .contains("requires protocol version 4");
+    }
+  }
+
+  private static ConnectionPool connectWithVersion3(Pipeline pipeline, boolean fromBroker) {
+    Hello hello = Hello.newBuilder().setMinVersion(3).setMaxVersion(3).setFromBroker(fromBroker).build();
+    return new ConnectionPool(
+        pipeline.startApplication().thread(), pipeline.getNetwork(), () -> hello, RouterSettings.DEFAULT);
+  }
+
+  private static Response sendPing(Pipeline pipeline, ConnectionPool pool) {
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    Request.Builder ping = Request.newBuilder().setPing(Ping.getDefaultInstance());
+    pool.send("broker1:1", ping, response::complete);
+    return pipeline.awaitResult(response);
+  }
+
+  private static SimulatedBroker findControllerFollower(Pipeline pipeline) {
+    return pipeline.listBrokers().get(readStatus(pipeline).controllerLeaderId() % Pipeline.BROKER_COUNT);
+  }
+
+  private static ClusterStatus readStatus(Pipeline pipeline) {
+    return pipeline.awaitResult(pipeline.getAdmin().getClusterStatus(false));
   }
 
   private static Pipeline createPipeline(int level) {

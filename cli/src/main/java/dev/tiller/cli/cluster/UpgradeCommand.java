@@ -1,0 +1,23 @@
+package dev.tiller.cli.cluster;
+
+import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.client.TillerClient;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+/** The {@code tiller cluster upgrade} command. */
+@Command(
+    name = "upgrade",
+    description = {
+      "Finalize a rolling upgrade, once every broker runs this release.",
+      "It enables the new features. The previous release is refused from then on."
+    },
+    footer = "  tiller cluster upgrade")
+final class UpgradeCommand extends ClientCommand {
+  @Override
+  protected void runCommand(TillerClient client) {
+    client.getAdminClient().upgradeCluster().join();
+    int level = client.getAdminClient().getClusterStatus(false).join().featureLevel();
+    printResult(Map.of("feature_level", level), "The cluster is at feature level " + level + ".");
+  }
+}
