@@ -41,3 +41,19 @@ and their controller has three, so stopping broker 3 leaves outputs in broker 1'
 Each cluster has messages, states, an open lease, delayed messages, a dead letter, a parked key, a token, both kinds of producer, a split queue, moved shards, and
 two commits with three undelivered outputs. In `checkpoint`, the generator counted those three outbox rows and both delayed messages in the checkpoint store. In `wal` it
 counted none of them: only the rows that a split or a move had checkpointed.
+
+## Format 3
+
+`stored-format-3-generator.patch` applies to ef950c09 and writes `data-format-3.zip` (2.2 MB), with two clusters of five brokers and three replicas.
+It has the contents of format 2; stopping brokers 4 and 5 takes the quorum from the destinations and leaves three outbox rows. Deferral was on for every shard.
+
+It adds a backlog, because the storage of backlogs is about to change:
+
+| Queue | Contents |
+|---|---|
+| `backlog`, split twice | 2,694 messages on 1,000 keys: one key with 300, 99 with 6 and the rest with 2. Bodies have 20, 600 or 4,000 bytes, and one has 300,000. 200 keys have a commit and a state, 50 a failed attempt and 50 an open lease. |
+| `unkeyed` | 200 messages without a key |
+| `scheduled` | 200 delayed messages |
+
+In `checkpoint`, everything is in RocksDB: broker 1 has 2,713 message rows. In `wal`, the splits checkpointed the first half of each key (1,469 rows on broker 1).
+The second half, the backlog's commits, nacks and leases, and the outbox rows are only in the WAL.

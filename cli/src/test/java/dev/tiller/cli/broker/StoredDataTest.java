@@ -1,5 +1,6 @@
 package dev.tiller.cli.broker;
 
+import static org.awaitility.Awaitility.await;
 import static dev.tiller.cli.broker.StoredDataArchive.extractArchive;
 import static dev.tiller.cli.broker.StoredDataArchive.runBroker;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -100,7 +101,32 @@ class StoredDataTest {
     StoredDataArchive.runBrokers(
         "127.74.0.2",
         Stream.of("broker-1", "broker-2", "broker-3").map(clusterDirectory::resolve).toList(),
+        client -> verifyCluster(client, manifest));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "wal"})
+  void clusterOfFormatVersion3OpensWhole(String dataSet) throws IOException {
+    extractArchive("data-format-3.zip", directory);
+    Path clusterDirectory = directory.resolve(dataSet);
+    Properties manifest = readManifest(clusterDirectory);
+    StoredDataArchive.runBrokers(
+        "127.74.0.3",
+        IntStream.rangeClosed(1, 5).mapToObj(id -> clusterDirectory.resolve("broker-" + id)).toList(),
         client -> {
+          AdminClient admin = client.getAdminClient();
+          assertThat(admin.getClusterStatus(false).join().featureLevel()).isEqualTo(3);
+          verifyCluster(client, manifest);
+          await()
+              .atMost(StoredDataArchive.TIMEOUT)
+              .ignoreExceptions()
+              .untilAsserted(() -> admin.upgradeCluster().join());
+          StoredBacklog.verifyBacklog(client, manifest);
+        });
+  }
+
+  /** Verifies what the archives of formats 2 and 3 have in common. */
+  private static void verifyCluster(TillerClient client, Properties manifest) {
           LowLevelClient operations = client.getLowLevelClient();
           verifyDescriptions(client.getAdminClient(), "", "ready");
           verifyFormat2Commits(operations, manifest);
@@ -116,8 +142,7 @@ class StoredDataTest {
           assertThat(operations.openProducer("producer", 1).join())
               .extracting(ProducerSession::epoch, ProducerSession::nextSequence)
               .containsExactly(2L, nextSequence);
-        });
-  }
+}
 
   private static Properties readManifest(Path dataDirectory) throws IOException {
     Properties manifest = new Properties();
