@@ -42,7 +42,10 @@ public enum ErrorCode {
   PERMISSION_DENIED,
   /** The cluster holds its maximum number of queues, producer names or tokens. */
   QUOTA_EXCEEDED,
-  /** The feature needs {@code tiller cluster upgrade}, or the client and the broker have no protocol version in common. */
+  /**
+   * The feature needs {@code tiller cluster upgrade}, or the client and the broker have no protocol
+   * version in common.
+   */
   UNSUPPORTED_VERSION,
   /** The broker, token, producer or key of an administrative operation does not exist. */
   NOT_FOUND,

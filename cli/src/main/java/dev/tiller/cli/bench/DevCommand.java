@@ -1,13 +1,12 @@
 package dev.tiller.cli.bench;
 
 import dev.tiller.cli.backup.RestoreSource;
-import dev.tiller.verifier.Waiting;
-import java.time.Duration;
-import dev.tiller.client.admin.ClusterStatus;
-import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.verifier.Json;
+import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -133,7 +133,9 @@ public final class DevCommand implements Callable<Integer> {
         spec.commandLine().getErr().printf("Upgrading to feature level %d%n", FeatureLevel.MAX);
         // The controller's first heartbeat from a ready broker may still be on its way.
         Waiting.waitUntil(
-            () -> admin.getClusterStatus(false).join().brokers().stream().allMatch(ClusterStatus.Broker::up),
+            () ->
+                admin.getClusterStatus(false).join().brokers().stream()
+                    .allMatch(ClusterStatus.Broker::up),
             Duration.ofSeconds(30));
         admin.upgradeCluster().join();
       }

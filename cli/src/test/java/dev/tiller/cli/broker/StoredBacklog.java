@@ -2,6 +2,7 @@ package dev.tiller.cli.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
@@ -32,7 +33,8 @@ final class StoredBacklog {
       String key = "key " + number;
       List<String> bodies = listSentBodies(number);
       boolean isProcessed =
-          manifest.containsKey("backlog.committed." + key) || manifest.containsKey("backlog.lease." + key);
+          manifest.containsKey("backlog.committed." + key)
+              || manifest.containsKey("backlog.lease." + key);
       expectedBodies.put(key, bodies.subList(isProcessed ? 1 : 0, bodies.size()));
     }
     LowLevelClient operations = client.getLowLevelClient();
@@ -41,24 +43,31 @@ final class StoredBacklog {
             .map(key -> manifest.getProperty("backlog.lease." + key))
             .filter(Objects::nonNull)
             .toList();
-    assertThat(commitLeases(operations, openLeases)).hasSize(50).noneMatch(CommitReceipt::duplicate);
+    assertThat(commitLeases(operations, openLeases))
+        .hasSize(50)
+        .noneMatch(CommitReceipt::duplicate);
     int messageCount = expectedBodies.values().stream().mapToInt(List::size).sum();
     assertThat(client.getAdminClient().getMessageAdmin().getQueueStats("backlog").join().ready())
         .isEqualTo(messageCount);
 
     Map<String, List<Delivery>> deliveries =
-        drainQueue(operations, "backlog", messageCount).stream().collect(Collectors.groupingBy(Delivery::key));
+        drainQueue(operations, "backlog", messageCount).stream()
+            .collect(Collectors.groupingBy(Delivery::key));
 
     assertThat(deliveries.keySet()).isEqualTo(expectedBodies.keySet());
     deliveries.forEach(
         (key, received) -> {
-          assertThat(received).as(key).map(StoredBacklog::decodeBody).isEqualTo(expectedBodies.get(key));
+          assertThat(received)
+              .as(key)
+              .map(StoredBacklog::decodeBody)
+              .isEqualTo(expectedBodies.get(key));
           assertThat(received.get(0).attempt())
               .as(key)
               .isEqualTo(manifest.containsKey("backlog.nacked." + key) ? 2 : 1);
           assertThat(received.get(0).state())
               .as(key)
-              .isEqualTo(manifest.containsKey("backlog.committed." + key) ? key.getBytes(UTF_8) : null);
+              .isEqualTo(
+                  manifest.containsKey("backlog.committed." + key) ? key.getBytes(UTF_8) : null);
         });
     for (String queue : List.of("unkeyed", "scheduled")) {
       assertThat(drainQueue(operations, queue, NUMBERED_MESSAGE_COUNT))
@@ -80,7 +89,8 @@ final class StoredBacklog {
   }
 
   /** Commits the messages of {@code queue}, which must be {@code expectedCount}. */
-  private static List<Delivery> drainQueue(LowLevelClient operations, String queue, int expectedCount) {
+  private static List<Delivery> drainQueue(
+      LowLevelClient operations, String queue, int expectedCount) {
     List<Delivery> deliveries = new ArrayList<>();
     ReceiveOptions options = new ReceiveOptions(100, StoredDataArchive.TIMEOUT, Duration.ZERO, 1);
     while (deliveries.size() < expectedCount) {
@@ -95,7 +105,9 @@ final class StoredBacklog {
 
   private static List<CommitReceipt> commitLeases(LowLevelClient operations, List<String> leases) {
     List<CompletableFuture<CommitReceipt>> commits =
-        leases.stream().map(lease -> operations.commit(lease, StateChange.KEEP, List.of())).toList();
+        leases.stream()
+            .map(lease -> operations.commit(lease, StateChange.KEEP, List.of()))
+            .toList();
     return commits.stream().map(CompletableFuture::join).toList();
   }
 

@@ -1,12 +1,12 @@
 package dev.tiller.cli.broker;
 
-import static org.awaitility.Awaitility.await;
 import static dev.tiller.cli.broker.StoredDataArchive.extractArchive;
 import static dev.tiller.cli.broker.StoredDataArchive.runBroker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
@@ -112,7 +112,9 @@ class StoredDataTest {
     Properties manifest = readManifest(clusterDirectory);
     StoredDataArchive.runBrokers(
         "127.74.0.3",
-        IntStream.rangeClosed(1, 5).mapToObj(id -> clusterDirectory.resolve("broker-" + id)).toList(),
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(id -> clusterDirectory.resolve("broker-" + id))
+            .toList(),
         client -> {
           AdminClient admin = client.getAdminClient();
           assertThat(admin.getClusterStatus(false).join().featureLevel()).isEqualTo(3);
@@ -127,22 +129,22 @@ class StoredDataTest {
 
   /** Verifies what the archives of formats 2 and 3 have in common. */
   private static void verifyCluster(TillerClient client, Properties manifest) {
-          LowLevelClient operations = client.getLowLevelClient();
-          verifyDescriptions(client.getAdminClient(), "", "ready");
-          verifyFormat2Commits(operations, manifest);
-          verifyAnonymousSession(operations, manifest);
-          assertThat(operations.readState("ready", KEY).join().orElseThrow())
-              .asString(UTF_8)
-              .isEqualTo("booked");
-          consumeExactly(operations, "ready", "x".repeat(2000), "last");
-          consumeExactly(operations, "delayed", "immediate", "earlier", "later");
-          verifyRedrive(client, null);
-          verifySplitQueue(client);
-          long nextSequence = Long.parseLong(manifest.getProperty("producer.next-sequence"));
-          assertThat(operations.openProducer("producer", 1).join())
-              .extracting(ProducerSession::epoch, ProducerSession::nextSequence)
-              .containsExactly(2L, nextSequence);
-}
+    LowLevelClient operations = client.getLowLevelClient();
+    verifyDescriptions(client.getAdminClient(), "", "ready");
+    verifyFormat2Commits(operations, manifest);
+    verifyAnonymousSession(operations, manifest);
+    assertThat(operations.readState("ready", KEY).join().orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo("booked");
+    consumeExactly(operations, "ready", "x".repeat(2000), "last");
+    consumeExactly(operations, "delayed", "immediate", "earlier", "later");
+    verifyRedrive(client, null);
+    verifySplitQueue(client);
+    long nextSequence = Long.parseLong(manifest.getProperty("producer.next-sequence"));
+    assertThat(operations.openProducer("producer", 1).join())
+        .extracting(ProducerSession::epoch, ProducerSession::nextSequence)
+        .containsExactly(2L, nextSequence);
+  }
 
   private static Properties readManifest(Path dataDirectory) throws IOException {
     Properties manifest = new Properties();

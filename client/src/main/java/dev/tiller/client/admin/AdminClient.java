@@ -66,7 +66,8 @@ public interface AdminClient {
 
   /**
    * Finalizes a rolling upgrade to this client's release, which enables its features and cannot be
-   * undone. Fails with {@link ErrorCode#CONFLICT} while a broker is down or of the previous release.
+   * undone. Fails with {@link ErrorCode#CONFLICT} while a broker is down or of the previous
+   * release.
    */
   CompletableFuture<Void> upgradeCluster();
 

@@ -7,8 +7,8 @@ import java.util.List;
  * The controller's view of the cluster.
  *
  * @param featureLevel the highest level whose features are available
- * @param requiredProtocolVersion brokers below it are refused. It exceeds {@code featureLevel} while
- *     {@link AdminClient#upgradeCluster} waits for a broker.
+ * @param requiredProtocolVersion brokers below it are refused. It exceeds {@code featureLevel}
+ *     while {@link AdminClient#upgradeCluster} waits for a broker.
  * @param replicaCount the intended number of replicas per shard
  * @param shardCount all shards, including the controller's and those left out of {@code shards}
  */

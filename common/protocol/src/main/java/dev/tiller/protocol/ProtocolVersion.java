@@ -17,7 +17,9 @@ public final class ProtocolVersion {
 
   /** Starts a broker's first frame, which a peer below the cluster's required version refuses. */
   public static Hello.Builder createBrokerHello(String credential, int requiredVersion) {
-    return createHello(credential).setFromBroker(true).setMinVersion(Math.max(MIN, requiredVersion));
+    return createHello(credential)
+        .setFromBroker(true)
+        .setMinVersion(Math.max(MIN, requiredVersion));
   }
 
   /** Returns whether {@code hello} and a broker's {@code clusterId} name different clusters. */

@@ -244,7 +244,8 @@ public final class Broker {
   }
 
   private Hello createHello() {
-    return ProtocolVersion.createBrokerHello(identity.credential().secret(), agent.getRequiredVersion())
+    return ProtocolVersion.createBrokerHello(
+            identity.credential().secret(), agent.getRequiredVersion())
         .setClusterId(agent.getClusterId())
         .build();
   }

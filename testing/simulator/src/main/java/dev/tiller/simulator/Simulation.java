@@ -1,8 +1,7 @@
 package dev.tiller.simulator;
 
-import java.util.concurrent.CompletableFuture;
-import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.broker.security.ClusterCredential;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.fault.FaultInjector;
@@ -15,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +46,12 @@ public final class Simulation {
     try {
       boolean upgrades = seed % UPGRADE_SEED_INTERVAL == 0;
       Map<String, String> settings =
-          upgrades ? Map.of("control.initial-feature-level", Integer.toString(FeatureLevel.V3)) : Map.of();
+          upgrades
+              ? Map.of("control.initial-feature-level", Integer.toString(FeatureLevel.V3))
+              : Map.of();
       runAndCheck(
-          new SimulatedCluster(scheduler, meters, settings, new ClusterCredential("secret")), upgrades);
+          new SimulatedCluster(scheduler, meters, settings, new ClusterCredential("secret")),
+          upgrades);
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       failure = error;
     }
@@ -71,7 +74,8 @@ public final class Simulation {
     Workload workload = new Workload(cluster, history);
     ReplicaInspector inspector = new ReplicaInspector(cluster);
     try {
-      CompletableFuture<Void> upgrade = upgrades ? scheduleUpgrade(cluster) : CompletableFuture.completedFuture(null);
+      CompletableFuture<Void> upgrade =
+          upgrades ? scheduleUpgrade(cluster) : CompletableFuture.completedFuture(null);
       new FaultInjector(cluster, workload).injectFaults(FAULT_PHASE_MS);
       cluster.awaitResult(upgrade);
       workload.drainQueues();

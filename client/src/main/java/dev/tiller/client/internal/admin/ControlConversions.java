@@ -1,6 +1,5 @@
 package dev.tiller.client.internal.admin;
 
-import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterStatus;

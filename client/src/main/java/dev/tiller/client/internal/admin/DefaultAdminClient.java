@@ -1,7 +1,5 @@
 package dev.tiller.client.internal.admin;
 
-import dev.tiller.protocol.wire.UpgradeCluster;
-import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
@@ -53,6 +51,7 @@ import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
+import dev.tiller.protocol.wire.UpgradeCluster;
 import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.protocol.wire.WaitReport;
 import java.util.ArrayList;
@@ -197,16 +196,18 @@ public final class DefaultAdminClient implements AdminClient {
                 ControllerRequest.newBuilder()
                     .setGetClusterStatus(GetClusterStatus.newBuilder().setOmitHealthyShards(true)),
                 operation.afterRead(
-                    response -> requestUpgrade(operation, response.getController().getClusterReport()))));
+                    response ->
+                        requestUpgrade(operation, response.getController().getClusterReport()))));
   }
 
   /** A controller of protocol version 3 would only report the request as unknown. */
   private static void requestUpgrade(ClientCall<Void> operation, ClusterReport report) {
     if (report.getFeatureLevel() == 0) {
-      operation.fail(new TillerException(
-          ErrorCode.CONFLICT,
-          "broker %d, which leads the controller, still runs the previous release; upgrade it first"
-              .formatted(report.getControllerLeaderId())));
+      operation.fail(
+          new TillerException(
+              ErrorCode.CONFLICT,
+              "broker %d, which leads the controller, still runs the previous release; upgrade it first"
+                  .formatted(report.getControllerLeaderId())));
       return;
     }
     callController(

@@ -1,6 +1,5 @@
 package dev.tiller.broker.connection;
 
-import java.util.function.IntSupplier;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.ProtocolVersion;
@@ -16,6 +15,7 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

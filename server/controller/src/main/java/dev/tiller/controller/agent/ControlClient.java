@@ -181,7 +181,8 @@ final class ControlClient {
   }
 
   private Hello createHello() {
-    return ProtocolVersion.createBrokerHello(configuration.credential(), metadata.getCluster().getRequiredVersion())
+    return ProtocolVersion.createBrokerHello(
+            configuration.credential(), metadata.getCluster().getRequiredVersion())
         .setClusterId(metadata.getCluster().getClusterId())
         .build();
   }

@@ -1,11 +1,11 @@
 package dev.tiller.controller.agent;
 
-import dev.tiller.controller.wire.ClusterRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
 import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.SavedMembership;
 import dev.tiller.controller.wire.ShardRecord;
@@ -142,7 +142,8 @@ final class Membership {
         metadata.getCluster().getRequiredVersion() > previousCluster.getRequiredVersion()
             || metadata.getCluster().getFeatureLevel() > previousCluster.getFeatureLevel();
     if (assignedBrokerId != 0
-        && (hasNewLevel || metadata.getCluster().getLastBrokerId() > previousLastBrokerId
+        && (hasNewLevel
+            || metadata.getCluster().getLastBrokerId() > previousLastBrokerId
             || metadata.getBrokers().size() < previousBrokerCount
             || hasCompletedJoin)) {
       // Moves to a new broker wait for this, and SoleControllerCheck relies on the saved brokers.
@@ -150,7 +151,8 @@ final class Membership {
     } else if (assignedBrokerId != 0 && needsSave) {
       scheduleSave();
     }
-    if (hasNewLevel || update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
+    if (hasNewLevel
+        || update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
       onTopologyChanged.run();
     }
   }

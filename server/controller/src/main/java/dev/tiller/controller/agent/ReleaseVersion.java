@@ -1,6 +1,7 @@
 package dev.tiller.controller.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package dev.tiller.controller.service;
 
-import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BrokerRecord;
@@ -8,6 +7,7 @@ import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.ClusterReport;

@@ -79,7 +79,8 @@ final class RequestDispatcher {
         rows.afterCommit(() -> call.fail(Failures.TOKEN_REVOKED));
         return;
       }
-      if ((request.hasGetClusterStatus() || request.hasUpgradeCluster()) && reporter.isAwaitingHeartbeats()) {
+      if ((request.hasGetClusterStatus() || request.hasUpgradeCluster())
+          && reporter.isAwaitingHeartbeats()) {
         // The report would list running brokers as down, and their shards as leaderless.
         loop.schedule(settings.heartbeatIntervalMs() / 5, () -> dispatchCall(call));
         return;
@@ -98,7 +99,8 @@ final class RequestDispatcher {
       } else if (request.hasUpgradeCluster()) {
         rows.afterCommit(
             () ->
-                upgrades.awaitLevel(call, () -> confirmVersion(metadata.getVersion(), call, respond)));
+                upgrades.awaitLevel(
+                    call, () -> confirmVersion(metadata.getVersion(), call, respond)));
       } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
         // A retry changes nothing, but must wait for the change that its first attempt made.
         confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
@@ -177,7 +179,8 @@ final class RequestDispatcher {
       case DRAIN_BROKER -> administration.drainBroker(request.getDrainBroker());
       case REMOVE_BROKER -> administration.removeBroker(request.getRemoveBroker().getBrokerId());
       case CONFIGURE_CLUSTER -> administration.configureCluster(request.getConfigureCluster());
-      case UPGRADE_CLUSTER -> upgrades.requireVersion(request.getUpgradeCluster().getFeatureLevel());
+      case UPGRADE_CLUSTER ->
+          upgrades.requireVersion(request.getUpgradeCluster().getFeatureLevel());
       case SPLIT_SHARD -> administration.splitShard(request.getSplitShard());
       case MOVE_REPLICA -> administration.moveReplica(request.getMoveReplica());
       case TRANSFER_LEADER -> administration.transferLeader(request.getTransferLeader());

@@ -1,23 +1,23 @@
 package dev.tiller.simulator.scenario;
 
-import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
-import java.util.ArrayList;
-import java.util.List;
-import dev.tiller.simulator.cluster.SimulatedBroker;
-import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Ping;
-import dev.tiller.protocol.wire.Hello;
-import dev.tiller.protocol.routing.RouterSettings;
-import dev.tiller.protocol.routing.ConnectionPool;
-import dev.tiller.protocol.packed.ProtobufRequest;
-import dev.tiller.client.admin.ClusterStatus;
-import dev.tiller.client.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.Ping;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -45,7 +45,9 @@ class UpgradeScenarioTest {
   void upgradeEnablesTheFeaturesForAConnectedClient() {
     Pipeline pipeline = createPipeline(FeatureLevel.V3);
     List<Pipeline.Application> applications =
-        pipeline.listBrokers().stream().map(seed -> pipeline.startApplication(List.of(seed))).toList();
+        pipeline.listBrokers().stream()
+            .map(seed -> pipeline.startApplication(List.of(seed)))
+            .toList();
     assertThat(applications)
         .map(application -> pipeline.awaitErrorCode(requireLevel(application)))
         .containsOnly(ErrorCode.UNSUPPORTED_VERSION);
@@ -70,7 +72,9 @@ class UpgradeScenarioTest {
         .getNetwork()
         .setRequestListener(
             request -> {
-              if (ProtobufRequest.unwrapRequest(request.body()).getController().hasUpgradeCluster()) {
+              if (ProtobufRequest.unwrapRequest(request.body())
+                  .getController()
+                  .hasUpgradeCluster()) {
                 copies.add(request);
               }
             });
@@ -126,9 +130,13 @@ class UpgradeScenarioTest {
   }
 
   private static ConnectionPool connectWithVersion3(Pipeline pipeline, boolean fromBroker) {
-    Hello hello = Hello.newBuilder().setMinVersion(3).setMaxVersion(3).setFromBroker(fromBroker).build();
+    Hello hello =
+        Hello.newBuilder().setMinVersion(3).setMaxVersion(3).setFromBroker(fromBroker).build();
     return new ConnectionPool(
-        pipeline.startApplication().thread(), pipeline.getNetwork(), () -> hello, RouterSettings.DEFAULT);
+        pipeline.startApplication().thread(),
+        pipeline.getNetwork(),
+        () -> hello,
+        RouterSettings.DEFAULT);
   }
 
   private static Response sendPing(Pipeline pipeline, ConnectionPool pool) {
@@ -139,7 +147,9 @@ class UpgradeScenarioTest {
   }
 
   private static SimulatedBroker findControllerFollower(Pipeline pipeline) {
-    return pipeline.listBrokers().get(readStatus(pipeline).controllerLeaderId() % Pipeline.BROKER_COUNT);
+    return pipeline
+        .listBrokers()
+        .get(readStatus(pipeline).controllerLeaderId() % Pipeline.BROKER_COUNT);
   }
 
   private static ClusterStatus readStatus(Pipeline pipeline) {

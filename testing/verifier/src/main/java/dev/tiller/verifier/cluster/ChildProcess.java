@@ -74,16 +74,25 @@ public final class ChildProcess implements AutoCloseable {
   /** Returns a command that runs {@code mainClass} with this JVM's executable and class path. */
   public static List<String> buildJavaCommand(
       List<String> jvmFlags, String mainClass, List<String> arguments) {
-    String classPath =
-        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-            .map(entry -> new File(entry).getAbsolutePath())
-            .collect(Collectors.joining(File.pathSeparator));
+    return buildJavaCommand(getClassPath(), jvmFlags, mainClass, arguments);
+  }
+
+  /** Does the same with another {@code classPath}. */
+  public static List<String> buildJavaCommand(
+      String classPath, List<String> jvmFlags, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmFlags);
     command.addAll(List.of("-cp", classPath, mainClass));
     command.addAll(arguments);
     return command;
+  }
+
+  /** Returns this JVM's class path, with absolute entries. */
+  public static String getClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> new File(entry).getAbsolutePath())
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   /** Restricts all threads of this JVM to {@code cpuList}, in the syntax of taskset. */

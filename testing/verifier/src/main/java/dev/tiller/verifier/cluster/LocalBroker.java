@@ -48,6 +48,7 @@ public final class LocalBroker {
   private final List<String> arguments = new ArrayList<>();
   private final Map<String, String> settings = new LinkedHashMap<>();
   private final Map<String, String> environment = new LinkedHashMap<>();
+  private String classPath = ChildProcess.getClassPath();
   private volatile boolean reportsCrashes = true;
   private final String address;
   private volatile boolean crashed;
@@ -65,6 +66,12 @@ public final class LocalBroker {
   /** Adds JVM flags. A later flag overrides an earlier one, such as the default {@code -Xmx1g}. */
   public LocalBroker addJvmFlags(List<String> flags) {
     jvmFlags.addAll(flags);
+    return this;
+  }
+
+  /** Selects the release that the broker runs. */
+  public LocalBroker setClassPath(String newClassPath) {
+    classPath = newClassPath;
     return this;
   }
 
@@ -143,7 +150,7 @@ public final class LocalBroker {
     settings.forEach((name, value) -> runArguments.addAll(List.of("--set", name + "=" + value)));
     runArguments.addAll(arguments);
     List<String> command = new ArrayList<>(commandPrefix);
-    command.addAll(ChildProcess.buildJavaCommand(jvmFlags, MAIN_CLASS, runArguments));
+    command.addAll(ChildProcess.buildJavaCommand(classPath, jvmFlags, MAIN_CLASS, runArguments));
     return command;
   }
 
