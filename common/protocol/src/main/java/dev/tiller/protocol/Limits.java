@@ -28,11 +28,12 @@ public final class Limits {
   /** The {@link DeliverySize} at which a receive takes no more messages. */
   public static final int MAX_RECEIVE_BYTES = 4 << 20;
 
-  /** Queue, producer and token names. */
+  /** Queue, producer, timer and token names. */
   public static final int MAX_NAME_LENGTH = 200;
 
   public static final int MIN_LEASE_MS = 100;
   public static final int MAX_LEASE_MS = 12 * 60 * 60 * 1000;
+  public static final long MAX_TTL_MS = 3650L * 24 * 60 * 60 * 1000;
   public static final long MAX_DELAY_MS = 366L * 24 * 60 * 60 * 1000;
 
   /** The encoded size of a message's options. Valid values never reach it. */

@@ -1,11 +1,13 @@
 package dev.tiller.protocol;
 
 import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.MessageOptions;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -101,6 +103,10 @@ public final class Validation {
     }
     int headerCount = 0;
     for (int index = 0; index < messages.size(); index++) {
+      if (messages.get(index).isTimer()) {
+        return Failures.create(
+            FailureCode.INVALID_REQUEST, "only a commit can set or cancel a timer");
+      }
       headerCount += messages.get(index).content().getHeaderCount();
     }
     if (headerCount > Limits.MAX_HEADERS_PER_SEND) {
@@ -121,7 +127,36 @@ public final class Validation {
     if (commit.state() != null && commit.lease().unkeyed()) {
       return Failures.create(FailureCode.INVALID_REQUEST, "an unkeyed message cannot have state");
     }
+    for (int index = 0; index < commit.outputs().size(); index++) {
+      MessageView output = commit.outputs().get(index);
+      if (output.isTimer() && !hasLeasedKey(output, commit.lease())) {
+        return Failures.create(
+            FailureCode.INVALID_REQUEST,
+            commit.lease().unkeyed()
+                ? "an unkeyed message cannot have timers"
+                : "a timer must have the key of its commit");
+      }
+    }
     return checkMessages(commit.outputs(), commit.getSizeBytes());
+  }
+
+  /** Checks a message's TTL and the name of its timer. */
+  public static @Nullable Failure checkOptions(MessageOptions options) {
+    if (options.hasIdempotency()) {
+      return Failures.create(
+          FailureCode.INVALID_REQUEST,
+          "only a send without a producer can have an idempotency key");
+    }
+    Failure failure = checkRange("ttl_ms", options.getTtlMs(), 0, Limits.MAX_TTL_MS);
+    return failure == null && (options.getCancelsTimer() || !options.getTimerName().isEmpty())
+        ? checkName("timer", options.getTimerName())
+        : failure;
+  }
+
+  private static boolean hasLeasedKey(MessageView message, LeaseView lease) {
+    return !lease.unkeyed()
+        && message.routeKey() == lease.routeKey()
+        && message.key().copyToByteString().equals(lease.key().copyToByteString());
   }
 
   private static @Nullable Failure checkMessages(List<MessageView> messages, long requestBytes) {
@@ -137,10 +172,6 @@ public final class Validation {
   }
 
   private static @Nullable Failure checkMessage(MessageView message) {
-    if (message.hasOptions()) {
-      return Failures.create(
-          FailureCode.INVALID_REQUEST, "this broker supports no message options");
-    }
     MessageContent content = message.content();
     Failure failure =
         checkContent(
@@ -149,6 +180,9 @@ public final class Validation {
             content.getHeaderCount(),
             content.getHeaderTextBytes(),
             message.delayMs());
+    if (failure == null && message.hasOptions()) {
+      failure = checkOptions(message.options());
+    }
     return failure != null || hasValidRouteKey(message)
         ? failure
         : Failures.create(

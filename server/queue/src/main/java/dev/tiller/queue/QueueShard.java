@@ -29,6 +29,8 @@ import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.enqueue.TransferReceiver;
 import dev.tiller.queue.expiry.KeyActivity;
+import dev.tiller.queue.expiry.MessageSweeper;
+import dev.tiller.queue.expiry.StaleMessages;
 import dev.tiller.queue.expiry.StateSweepScheduler;
 import dev.tiller.queue.expiry.StateSweeper;
 import dev.tiller.queue.idempotency.IdempotentSendHandler;
@@ -114,7 +116,6 @@ final class QueueShard implements KeyListener {
         new IdempotentSendHandler(runtime, metadata, writer, admission, recordTrimmer);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
-    LeaseHandler leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
     KeyActivity activity = new KeyActivity(runtime);
     StateSweepScheduler stateSweeps =
@@ -129,7 +130,9 @@ final class QueueShard implements KeyListener {
     commitHandler = new CommitHandler(runtime, keys, leases, commitWriter, writer, outbox, growth);
     deadLetterMover =
         new DeadLetterMover(runtime, keys, editor, writer, growth, outbox.getMemory());
-    RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
+    StaleMessages staleMessages =
+        new StaleMessages(runtime, keys, editor, writer, growth, outbox.getMemory(), holds);
+    RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds, staleMessages);
     subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
     QueuePurger purger =
@@ -142,6 +145,7 @@ final class QueueShard implements KeyListener {
     components.add(stateSweeps);
     components.add(recordTrimmer);
     components.add(new QueueStatistics(runtime, metadata, keys, outbox, subscriptions));
+    components.add(new MessageSweeper(runtime, metadata, keys, editor.getTtls(), staleMessages));
     components.add(new MessagePeeker(runtime, keys, holds, outbox));
     components.add(
         new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()));
@@ -159,6 +163,12 @@ final class QueueShard implements KeyListener {
         new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions, tables));
 
     handlers = new RequestHandlers(runtime);
+    registerHandlers();
+    tickTimer = runtime.createTimer(this::onTick);
+  }
+
+  private void registerHandlers() {
+    LeaseHandler leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
     handlers.addHandler(BodyCase.TRANSFER, this::handleTransfer);
     handlers.addHandler(BodyCase.NACK, leaseHandler::onNack);
     handlers.addHandler(BodyCase.RENEW, leaseHandler::onRenew);
@@ -168,7 +178,6 @@ final class QueueShard implements KeyListener {
     handlers.addHandler(BodyCase.LOG_CATALOG_VERSION, catalogBarrier::onLogCatalogVersion);
     handlers.addHandler(BodyCase.READ_STATE, new StateReader(runtime, outbox)::onReadState);
     components.forEach(component -> component.registerHandlers(handlers));
-    tickTimer = runtime.createTimer(this::onTick);
   }
 
   /** Reads the only tables that must be in memory, then runs {@code onRecovered}. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +65,17 @@ public final class TestCatalog implements Catalog {
 
   @Override
   public Set<Integer> findQueuesWithStateTtl(int firstId, int lastId) {
+    return findQueues(firstId, lastId, settings -> settings.getStateTtlMs() > 0);
+  }
+
+  @Override
+  public Set<Integer> findQueuesWithMessageTtl(int firstId, int lastId) {
+    return findQueues(firstId, lastId, settings -> settings.getMessageTtlMs() > 0);
+  }
+
+  private Set<Integer> findQueues(int firstId, int lastId, Predicate<QueueSettings> filter) {
     return queues.keySet().stream()
-        .filter(
-            id -> id >= firstId && id <= lastId && queues.get(id).getSettings().getStateTtlMs() > 0)
+        .filter(id -> id >= firstId && id <= lastId && filter.test(queues.get(id).getSettings()))
         .collect(Collectors.toSet());
   }
 

@@ -49,6 +49,11 @@ public interface Catalog {
     return Set.of();
   }
 
+  /** Like {@link #findQueuesWithStateTtl}, for the queues with a message TTL. */
+  default Set<Integer> findQueuesWithMessageTtl(int firstId, int lastId) {
+    return Set.of();
+  }
+
   /** Returns a number that changes whenever a queue is deleted. */
   long getDeletionCount();
 

@@ -36,6 +36,7 @@ public record MessageView(
   static final int MIN_BYTES = FIXED_BYTES + Integer.BYTES + MessageContent.PREFIX_BYTES;
 
   private static final int DELAY_BITS = 40;
+  private static final long DELAY_MASK = (1L << DELAY_BITS) - 1;
   private static final int MARKER_SHIFT = DELAY_BITS + Short.SIZE;
   private static final long OPTIONS_MARKER = 0x40;
 
@@ -61,21 +62,14 @@ public record MessageView(
   public static MessageView readFrom(BufferReader reader) {
     long routeKey = reader.readLong();
     long delayField = reader.readLong();
-    if (delayField >>> MARKER_SHIFT != OPTIONS_MARKER) {
+    int optionBytes = Short.toUnsignedInt((short) (delayField >>> DELAY_BITS));
+    if (delayField >>> MARKER_SHIFT != OPTIONS_MARKER || optionBytes > Limits.MAX_OPTIONS_BYTES) {
       return new MessageView(
           routeKey, delayField, Fields.readShortSlice(reader), MessageContent.readFrom(reader));
     }
-    int optionBytes = Short.toUnsignedInt((short) (delayField >>> DELAY_BITS));
-    if (optionBytes > Limits.MAX_OPTIONS_BYTES) {
-      throw new MalformedBufferException(
-          "options size in bytes is "
-              + optionBytes
-              + " but the limit is "
-              + Limits.MAX_OPTIONS_BYTES);
-    }
     SharedBuffer key = reader.readSlice(reader.readUnsignedShort() - optionBytes);
     MessageOptions options = reader.readMessage(OPTIONS_PARSER, optionBytes);
-    long delayMs = delayField & ((1L << DELAY_BITS) - 1);
+    long delayMs = delayField & DELAY_MASK;
     return new MessageView(routeKey, delayMs, key, MessageContent.readFrom(reader), options);
   }
 
@@ -83,8 +77,10 @@ public record MessageView(
     writer.writeLong(routeKey);
     if (hasOptions()) {
       int optionBytes = options.getSerializedSize();
+      // A delay that does not fit stays out of range.
+      long delayBits = delayMs >>> DELAY_BITS == 0 ? delayMs : DELAY_MASK;
       writer.writeLong(
-          (OPTIONS_MARKER << MARKER_SHIFT) | ((long) optionBytes << DELAY_BITS) | delayMs);
+          (OPTIONS_MARKER << MARKER_SHIFT) | ((long) optionBytes << DELAY_BITS) | delayBits);
       writer.writeShort(Fields.toUnsignedShort(key.getLength() + optionBytes));
       writer.writeBytes(key);
       writer.writeMessage(options);

@@ -34,6 +34,11 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   }
 
   @Override
+  public Set<Integer> findQueuesWithMessageTtl(int firstId, int lastId) {
+    return cache.findQueuesWithMessageTtl(firstId, lastId);
+  }
+
+  @Override
   public boolean isDeadLetterQueue(int queueId) {
     return cache.isDeadLetterQueue(queueId);
   }

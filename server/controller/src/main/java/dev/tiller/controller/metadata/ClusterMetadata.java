@@ -67,6 +67,7 @@ public final class ClusterMetadata implements Catalog {
   private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
   private final NavigableMap<String, TokenRecord> tokensByName = new TreeMap<>();
   private final NavigableSet<Integer> stateTtlQueueIds = new ConcurrentSkipListSet<>();
+  private final NavigableSet<Integer> messageTtlQueueIds = new ConcurrentSkipListSet<>();
   private final AtomicLong deletionCount = new AtomicLong();
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
   private volatile long version;
@@ -266,6 +267,11 @@ public final class ClusterMetadata implements Catalog {
   }
 
   @Override
+  public Set<Integer> findQueuesWithMessageTtl(int firstId, int lastId) {
+    return Collections.unmodifiableSet(messageTtlQueueIds.subSet(firstId, true, lastId, true));
+  }
+
+  @Override
   public boolean isDeadLetterQueue(int queueId) {
     return queuesById.isDeadLetterQueue(queueId);
   }
@@ -370,6 +376,11 @@ public final class ClusterMetadata implements Catalog {
       case QUEUE -> {
         QueueDescriptor queue = record.getQueue().getQueue();
         queuesById.putQueue(queue);
+        if (queue.getSettings().getMessageTtlMs() > 0) {
+          messageTtlQueueIds.add(queue.getQueueId());
+        } else {
+          messageTtlQueueIds.remove(queue.getQueueId());
+        }
         if (queue.getSettings().getStateTtlMs() > 0) {
           stateTtlQueueIds.add(queue.getQueueId());
         } else {
@@ -397,6 +408,7 @@ public final class ClusterMetadata implements Catalog {
         QueueDescriptor queue = record.getQueue().getQueue();
         queuesById.removeQueue(queue.getQueueId());
         stateTtlQueueIds.remove(queue.getQueueId());
+        messageTtlQueueIds.remove(queue.getQueueId());
         queuesByName.remove(queue.getName());
       }
       case TOKEN -> {

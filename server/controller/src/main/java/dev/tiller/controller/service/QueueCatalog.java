@@ -282,6 +282,10 @@ final class QueueCatalog {
       requireSqsLevel();
       SqsSettingsEditor.mergeSettings(queueSettings, changes.getSqs());
     }
+    if (queueSettings.getMessageTtlMs() != 0) {
+      RefusalException.throwIfPresent(
+          metadata.checkFeatureLevel(FeatureLevel.V4, "message_ttl_ms"));
+    }
     if (changes.hasDeadLetterQueue()) {
       queueSettings.setDeadLetterQueueId(
           resolveDeadLetterQueue(
@@ -324,6 +328,9 @@ final class QueueCatalog {
     if (current.getStateTtlMs() == 0 && merged.getStateTtlMs() != 0) {
       merged.setStateTtlGeneration(current.getStateTtlGeneration() + 1);
     }
+    if (changes.hasMessageTtlMs()) {
+      merged.setMessageTtlMs(changes.getMessageTtlMs());
+    }
     if (changes.hasDeletionProtection()) {
       merged.setDeletionProtection(changes.getDeletionProtection());
     }
@@ -356,6 +363,8 @@ final class QueueCatalog {
     checkRange("max_hold_ms", merged.getMaxHoldMs(), merged.getLeaseMs(), Integer.MAX_VALUE);
     RefusalException.throwIfPresent(
         Validation.checkRange("max_depth", merged.getMaxDepth(), 0, Long.MAX_VALUE));
+    RefusalException.throwIfPresent(
+        Validation.checkRange("message_ttl_ms", merged.getMessageTtlMs(), 0, Limits.MAX_TTL_MS));
     if (merged.getStateTtlMs() != 0) {
       RefusalException.throwIfPresent(
           Validation.checkRange(

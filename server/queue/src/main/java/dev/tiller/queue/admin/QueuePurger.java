@@ -99,11 +99,11 @@ public final class QueuePurger {
     for (KeyEntry entry : page.entries()) {
       int count = (int) Math.min(entry.getMessageCount(), remainingBytes > 0 ? remainingCount : 0);
       long messageBytes = entry.getMaxMessageBytes();
-      if (entry.hasBodyRows() && count > 0) {
+      if (entry.needsReadToDiscard() && count > 0) {
         count = (int) Math.min(count, 1 + remainingBytes / (1 + messageBytes));
       }
       KeyDeletion deletion = new KeyDeletion(entry, count);
-      if (entry.hasBodyRows()) {
+      if (entry.needsReadToDiscard()) {
         deletion.readMessages(count, cutoff, operation);
         remainingBytes -= count * messageBytes;
       } else if (editor.getRecentArrivals().mayHaveArrivalSince(entry, cutoff)) {
@@ -197,10 +197,11 @@ public final class QueuePurger {
 
     /** Returns the number of deleted messages. */
     int deleteMessages() {
-      // The next step returns to a key that has been prepared or has got a body row meanwhile.
+      // The next step returns to a key that has been prepared or has got a body row or timer
+      // meanwhile.
       if (endSequence <= entry.getHeadSequence()
           || entry.isPrepared()
-          || (entry.hasBodyRows() && messages.isEmpty())) {
+          || (entry.needsReadToDiscard() && messages.isEmpty())) {
         return 0;
       }
       int count = (int) (endSequence - entry.getHeadSequence());

@@ -168,6 +168,7 @@ public final class QueueStatistics implements ShardComponent {
         .setStoredTotal(counts.getStoredTotal())
         .setCommittedTotal(counts.getCommittedTotal())
         .setFailedAttemptTotal(counts.getFailedAttemptTotal())
+        .setExpiredTotal(counts.getExpiredTotal())
         .setOldestAgeMs(Math.max(0, runtime.loop.getWallClockMs() - oldest.storedAtMs()))
         .setOldestAgeUpperBound(!oldest.exact())
         .setWorkerCount(subscriptions.countWorkers(queue.queueId))

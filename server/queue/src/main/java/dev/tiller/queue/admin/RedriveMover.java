@@ -277,6 +277,10 @@ public final class RedriveMover {
     }
 
     private OptionalInt findDestination(KeyMove move, StoredMessage message) {
+      if (!message.attributes().getTimerName().isEmpty()) {
+        return recordRefusal(
+            message, FailureCode.INVALID_REQUEST, "it is a timer, which stays with its key");
+      }
       int queueId = targetQueueId;
       if (queueId == 0) {
         // A row of data format 1 has only a header, which any sender could set.

@@ -386,7 +386,9 @@ final class Dispatcher {
     }
 
     GrantWriter writer = responder.addGrant(subscription, run.heapBytes);
-    writer.startGrant(lease, leaseMs, entry.getFailedAttempts() + 1, isolated, "", run.state);
+    String timerName = subscription.acceptsTimerNames ? entry.getHeadTimerName() : "";
+    writer.startGrant(
+        lease, leaseMs, entry.getFailedAttempts() + 1, isolated, timerName, run.state);
     for (StoredMessage message : run.messages) {
       writer.addMessage(
           message.originShardId(), message.number(), message.storedAtMs(), message.content());

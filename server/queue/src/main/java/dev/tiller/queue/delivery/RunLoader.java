@@ -3,6 +3,7 @@ package dev.tiller.queue.delivery;
 import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.queue.expiry.StaleMessages;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
@@ -44,12 +45,19 @@ public final class RunLoader {
   private final KeyStates states;
   private final Outbox outbox;
   private final HoldTracker holds;
+  private final StaleMessages staleMessages;
   private final MessageReader reader;
   private int loadingMessageCount;
 
   /** Creates a loader. */
   public RunLoader(
-      ShardRuntime runtime, KeyTable keys, KeyStates states, Outbox outbox, HoldTracker holds) {
+      ShardRuntime runtime,
+      KeyTable keys,
+      KeyStates states,
+      Outbox outbox,
+      HoldTracker holds,
+      StaleMessages staleMessages) {
+    this.staleMessages = staleMessages;
     this.runtime = runtime;
     this.keys = keys;
     this.states = states;
@@ -77,6 +85,7 @@ public final class RunLoader {
     List<StoredMessage> messages = reader.borrowMessages(entry, count);
     if (messages.isEmpty()
         || countUnheldMessages(messages) < count
+        || staleMessages.countDeliverable(entry, messages) < count
         || (count < getMaxCount(entry, maxRunLength) && isUndersized(measureMessages(messages)))
         || !states.findState(entry)) {
       return null;
@@ -129,7 +138,7 @@ public final class RunLoader {
           run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
           chargeMemory(run, measureMessages(run.messages) - reservedBytes);
           chargeFlow(entry, Math.max(0, messages.size() - count), 0);
-          callback.accept(removeHeldMessages(entry, run));
+          finishRun(entry, run, callback);
         };
     int maxCount = getMaxCount(entry, maxRunLength);
     if (count < maxCount) {
@@ -215,6 +224,29 @@ public final class RunLoader {
 
   private static int getMaxStateBytes(KeyEntry entry) {
     return entry.isUnkeyed() ? 0 : entry.queue.getMaxStateBytes();
+  }
+
+  /** Passes the deliverable part of a run that has been read to {@code callback}. */
+  private void finishRun(KeyEntry entry, Run run, Consumer<@Nullable Run> callback) {
+    int count = staleMessages.countDeliverable(entry, run.messages);
+    if (count > 0 || run.messages.isEmpty() || countUnheldMessages(run.messages) == 0) {
+      run.messages = count > 0 ? run.messages.subList(0, count) : run.messages;
+      callback.accept(removeHeldMessages(entry, run));
+      return;
+    }
+    StaleMessages.Head head = new StaleMessages.Head(entry, run.messages.size());
+    // The credit stays reserved meanwhile, so that a receive without a wait time gets the next run.
+    staleMessages.resolveHeads(
+        List.of(head),
+        () -> {
+          runtime.deliveryMemory.releaseBytes(run.heapBytes);
+          if (head.getOutcome() == StaleMessages.Outcome.BLOCKED) {
+            runtime.scheduleTask(runtime.timing.tickMs(), () -> keys.resumeKey(entry));
+          } else {
+            keys.resumeKey(entry);
+          }
+          callback.accept(null);
+        });
   }
 
   /** Returns the run up to its first held message, or null if that leaves nothing. */

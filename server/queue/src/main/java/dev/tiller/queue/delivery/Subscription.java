@@ -25,6 +25,8 @@ final class Subscription {
   final ByteLimit byteLimit;
   final SubscriptionMemory.Reservation reservation;
   final boolean confirmsIsolation;
+
+  final boolean acceptsTimerNames;
   final List<Attachment> attachments = new ArrayList<>();
 
   /** Served in rotation when credit arrives. Their queues may have run out of keys since. */
@@ -73,6 +75,7 @@ final class Subscription {
     polling = request.getPolling();
     leaseMs = request.getLeaseMs();
     confirmsIsolation = request.getConfirmsIsolation();
+    acceptsTimerNames = request.getAcceptsTimerNames();
     credit = request.getCredit();
     maxRunLength = Math.max(1, request.getMaxRunLength());
     heldTokens = new LongOpenHashSet(request.getHeldTokensList());

@@ -82,7 +82,7 @@ final class DelayIndexRepair {
 
   private void indexPage(QueueState queue, ScanResult page) {
     for (Row row : page.rows()) {
-      if (!DelayedRows.isIndexed(queue, row.key())) {
+      if (!DelayedRows.isIndexed(queue, row.key()) && !rows.isCancelled(row.key())) {
         rows.insertIndexRow(queue, row);
       }
     }

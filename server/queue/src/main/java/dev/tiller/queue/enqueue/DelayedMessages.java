@@ -4,10 +4,16 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RecordView;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -28,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Reads see only committed rows. Whatever deletes a queue's delayed rows therefore runs as a
  * step of {@link QueueStepRunner} that ends with its commit, so no two of them act on the same row.
+ * Only the cancellation of a timer cannot wait for a step, so steps skip the cancelled rows.
  */
 public final class DelayedMessages {
   /** Receives the result of {@link #purgePage}. */
@@ -43,6 +50,7 @@ public final class DelayedMessages {
   private final DelayedRows rows;
   private final QueueStepRunner steps;
   private final DelayTimers timers;
+  private final TimerRows timerRows;
 
   /** The queue ID of each delayed message that is not yet committed. */
   private final Multiset<Integer> uncommittedQueueIds = HashMultiset.create();
@@ -50,7 +58,12 @@ public final class DelayedMessages {
   private LongConsumer insertListener = routeKey -> {};
 
   DelayedMessages(
-      ShardRuntime runtime, ShardMetadata metadata, QueueTable queues, MessageWriter writer) {
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      QueueTable queues,
+      TimerRows timerRows,
+      MessageWriter writer) {
+    this.timerRows = timerRows;
     this.runtime = runtime;
     this.queues = queues;
     rows = new DelayedRows(runtime.store, metadata, queues);
@@ -80,13 +93,15 @@ public final class DelayedMessages {
           }
           if (queue.getCounts().getLegacyPurgeNumber() == ALL_NUMBERS
               || runtime.catalog.isDeleted(queue.queueId)) {
-            List<RowKey> messageKeys =
+            List<Row> purgedRows =
                 page.rows().stream()
-                    .map(Row::key)
-                    .filter(key -> DelayedRows.getNumber(key) < cutoff)
+                    .filter(
+                        row ->
+                            DelayedRows.getNumber(row.key()) < cutoff
+                                && !rows.isCancelled(row.key()))
                     .toList();
-            messageKeys.forEach(key -> rows.deleteMessage(queue, key));
-            callback.onPurged(messageKeys.size(), page.nextKey());
+            purgedRows.forEach(row -> purgeMessage(queue, row));
+            callback.onPurged(purgedRows.size(), page.nextKey());
           } else {
             // The page may lack a message that has just been migrated, so it is read again.
             callback.onPurged(purgeLegacyMessages(queue), from);
@@ -130,10 +145,41 @@ public final class DelayedMessages {
         timers::start);
   }
 
-  /** Stores a message whose delay starts now. */
-  void addMessage(QueueState queue, TransferRecord record) {
+  /** Stores a message whose delay starts now, and returns the key of its index row. */
+  RowKey addMessage(QueueState queue, TransferRecord record) {
     long nowMs = Math.max(0, runtime.loop.getWallClockMs());
-    insertMessage(queue, record, nowMs + record.getMessage().getDelayMs());
+    return insertMessage(queue, record, nowMs + record.getMessage().getDelayMs());
+  }
+
+  /**
+   * Replaces or cancels a timer of {@code entry}, whose row must be pinned. A timer that is already
+   * due stays in its key's order, and is discarded instead of delivered.
+   */
+  void changeTimer(KeyEntry entry, MessageView timer, @Nullable TransferRecord extras) {
+    RowKey rowKey = TimerRows.createKey(entry, timer.options().getTimerName());
+    TimerRow oldRow = timerRows.getPinnedRow(rowKey);
+    if (oldRow != null && oldRow.hasDueMs()) {
+      rows.cancelMessage(
+          entry.queue, DelayedRows.getMessageKey(entry.routeKey, entry.wrapKey(), oldRow));
+      int queueId = entry.queue.queueId;
+      runtime.store.afterCommit(
+          () ->
+              steps.runAfterRunningStep(
+                  queueId, () -> rows.forgetCancellation(oldRow.getNumber())));
+    }
+    if (!timer.options().getCancelsTimer()) {
+      RowKey indexKey = addMessage(entry.queue, RecordView.mergeExtras(timer, extras).build());
+      timerRows.writeRow(
+          rowKey,
+          TimerRow.newBuilder()
+              .setDueMs(Tables.getLeadingNumber(indexKey))
+              .setNumber(DelayedRows.getNumber(indexKey))
+              .build());
+      runtime.metrics.setTimers.increment();
+    } else if (oldRow != null) {
+      timerRows.writeRow(rowKey, null);
+      runtime.metrics.cancelledTimers.increment();
+    }
   }
 
   /** Stores a delayed message of data format 1, unless a purge has deleted it. */
@@ -147,7 +193,18 @@ public final class DelayedMessages {
     }
   }
 
-  private void insertMessage(QueueState queue, TransferRecord record, long dueMs) {
+  private void purgeMessage(QueueState queue, Row row) {
+    rows.deleteMessage(queue, row.key());
+    OutgoingMessage message =
+        RowCodec.parseHeader(TransferRecord.parser(), row.value()).getMessage();
+    String timerName = message.getOptions().getTimerName();
+    if (!timerName.isEmpty()) {
+      timerRows.writeRow(
+          TimerRows.createKey(message.getRouteKey(), message.getKey(), timerName), null);
+    }
+  }
+
+  private RowKey insertMessage(QueueState queue, TransferRecord record, long dueMs) {
     RowKey indexKey = rows.insertMessage(queue, record, dueMs);
     uncommittedQueueIds.add(queue.queueId);
     insertListener.accept(record.getMessage().getRouteKey());
@@ -156,6 +213,7 @@ public final class DelayedMessages {
           uncommittedQueueIds.remove(queue.queueId);
           timers.scheduleKey(indexKey);
         });
+    return indexKey;
   }
 
   /** Raises a queue's stored lowest due time, if {@code firstKey} bounds all its index rows. */

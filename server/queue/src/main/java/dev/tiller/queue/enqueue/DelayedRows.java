@@ -9,6 +9,7 @@ import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.rows.DelayIndexBuild;
 import dev.tiller.queue.rows.DelayIndexRow;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.Tables;
@@ -16,6 +17,8 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * Writes the rows of delayed messages and their counts. A message row is under its route key, so it
@@ -28,6 +31,9 @@ final class DelayedRows {
   private final RowStore store;
   private final ShardMetadata metadata;
   private final QueueTable queues;
+
+  /** The numbers of cancelled timers whose rows a step may still read, or have read. */
+  private final LongSet cancelledNumbers = new LongOpenHashSet();
 
   DelayedRows(RowStore store, ShardMetadata metadata, QueueTable queues) {
     this.store = store;
@@ -53,12 +59,20 @@ final class DelayedRows {
         prefixWithLength(reference.getKey()).concat(indexKey.suffix()));
   }
 
+  /** Returns the row key of the delayed message to which a timer's row refers. */
+  static RowKey getMessageKey(long routeKey, ByteString key, TimerRow timer) {
+    ByteString prefix = getMessageBound(routeKey, key, timer.getDueMs()).suffix();
+    return Tables.createKey(Tables.DELAYED_MESSAGE, routeKey, prefix, timer.getNumber());
+  }
+
   /** Returns the wall clock due time within the key of a message row. */
   static long getDueMs(RowKey messageKey) {
     return getPosition(messageKey).asReadOnlyByteBuffer().getLong();
   }
 
-  /** Returns the shard's counter at the time when a message row was written. */
+  /**
+   * Returns the shard's counter at the time when a message was written, from the key of either row.
+   */
   static long getNumber(RowKey messageKey) {
     return getPosition(messageKey).substring(Long.BYTES).asReadOnlyByteBuffer().getLong();
   }
@@ -93,6 +107,22 @@ final class DelayedRows {
     if (isIndexed(queue, messageKey)) {
       deleteIndexRow(queue, getIndexKey(queue, messageKey));
     }
+  }
+
+  /** Does {@link #deleteMessage} outside a step. {@link #forgetCancellation} must follow. */
+  void cancelMessage(QueueState queue, RowKey messageKey) {
+    deleteMessage(queue, messageKey);
+    cancelledNumbers.add(getNumber(messageKey));
+  }
+
+  /** Returns whether a message that a step has read was deleted meanwhile. */
+  boolean isCancelled(RowKey messageKey) {
+    return !cancelledNumbers.isEmpty() && cancelledNumbers.contains(getNumber(messageKey));
+  }
+
+  /** Ends {@link #isCancelled}, once no step can have read the message's rows. */
+  void forgetCancellation(long number) {
+    cancelledNumbers.remove(number);
   }
 
   /** Writes the index row of a message row, and returns its key. */

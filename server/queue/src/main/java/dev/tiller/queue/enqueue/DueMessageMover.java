@@ -1,6 +1,6 @@
 package dev.tiller.queue.enqueue;
 
-import static com.google.common.base.Preconditions.checkNotNull;
+import static com.google.common.base.Preconditions.checkState;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.TransferRecord;
@@ -15,7 +15,9 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
     readRecords(messageKeys, records -> storeRecords(queue, messageKeys, records, onCommitted));
   }
 
+  /** The record of a cancelled timer may be null. */
   private void readRecords(List<RowKey> messageKeys, Consumer<List<TransferRecord>> callback) {
     TransferRecord[] records = new TransferRecord[messageKeys.size()];
     DependentTask operation = new DependentTask();
@@ -108,13 +111,14 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       runtime.store.get(
           messageKeys.get(index),
           value -> {
-            records[recordIndex] =
-                DelayedRows.parseRecord(
-                    checkNotNull(value, "an indexed delayed message has no row"));
+            checkState(
+                value != null || rows.isCancelled(messageKeys.get(recordIndex)),
+                "an indexed delayed message has no row");
+            records[recordIndex] = value == null ? null : DelayedRows.parseRecord(value);
             operation.resolveDependency();
           });
     }
-    operation.start(() -> callback.accept(List.of(records)));
+    operation.start(() -> callback.accept(Arrays.asList(records)));
   }
 
   private void storeRecords(
@@ -125,14 +129,17 @@ final class DueMessageMover implements DelayTimers.DueHandler {
     DependentTask operation = new DependentTask(runtime.batchGate);
     KeyPins pins =
         writer.pinKeysOfCopies(
-            records.stream().map(TransferRecord::getMessage).toList(), operation);
+            records.stream().filter(Objects::nonNull).map(TransferRecord::getMessage).toList(),
+            operation);
     operation.start(
         () -> {
           int count = records.size();
           int index = 0;
           for (; index < count && (index == 0 || !runtime.store.isBatchFull()); index++) {
-            rows.deleteMessage(queue, messageKeys.get(index));
-            writer.storeRecord(records.get(index));
+            if (!rows.isCancelled(messageKeys.get(index))) {
+              rows.deleteMessage(queue, messageKeys.get(index));
+              writer.storeRecord(records.get(index));
+            }
           }
           if (index < count) {
             storeRecords(

@@ -112,10 +112,12 @@ public final class GrowthLimiter {
   public boolean shouldRefuseCommit(KeyEntry entry, Lease lease, CommitView commit) {
     if (store.isDiskFull() && store.isOverloaded()) {
       // No replica has subtracted the uncommitted bytes from its free space yet.
-      return commit.outputs().size() > 0 || commit.state() != null;
+      return commit.outputs().stream().anyMatch(output -> !output.options().getCancelsTimer())
+          || commit.state() != null;
     }
     for (int index = 0; index < commit.outputs().size(); index++) {
-      if (isOutOfSpace(commit.outputs().get(index).routeKey())) {
+      MessageView output = commit.outputs().get(index);
+      if (isOutOfSpace(output.routeKey()) && !output.options().getCancelsTimer()) {
         return true;
       }
     }
@@ -199,7 +201,9 @@ public final class GrowthLimiter {
 
   /** Counts a new message against its queue's allowance, if it belongs to this shard. */
   public void recordMessage(MessageView message, @Nullable TransferRecord extras) {
-    if (store.isDiskReserveLow() && range.contains(message.routeKey())) {
+    if (store.isDiskReserveLow()
+        && range.contains(message.routeKey())
+        && !message.options().getCancelsTimer()) {
       int queueId = RouteKeys.getQueueId(message.routeKey());
       int messageBytes = measureMessage(message.key().getLength(), message.content());
       addGrowth(queueId, messageBytes);

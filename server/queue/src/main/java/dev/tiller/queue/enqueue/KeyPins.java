@@ -2,6 +2,7 @@ package dev.tiller.queue.enqueue;
 
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.runtime.DependentTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.List;
 public final class KeyPins {
   private final KeyTable keys;
   private final List<KeyEntry> entries = new ArrayList<>();
+  private final List<TimerRows.Pin> timers = new ArrayList<>(0);
 
   KeyPins(KeyTable keys) {
     this.keys = keys;
@@ -18,6 +20,11 @@ public final class KeyPins {
   /** Ends the pins. */
   public void releaseKeys() {
     entries.forEach(keys::releaseKey);
+    timers.forEach(TimerRows.Pin::releaseRow);
+  }
+
+  void addTimer(TimerRows.Pin timer) {
+    timers.add(timer);
   }
 
   /** Takes over an acquired key, and makes {@code operation} wait until it is loaded. */

@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
@@ -42,7 +43,8 @@ public final class MessageWriter {
     this.keys = keys;
     this.editor = editor;
     this.outbox = outbox;
-    delayedMessages = new DelayedMessages(runtime, metadata, keys.getQueues(), this);
+    delayedMessages =
+        new DelayedMessages(runtime, metadata, keys.getQueues(), editor.getTimerRows(), this);
   }
 
   /** Starts to store delayed messages as they become due, and to convert rows of data format 1. */
@@ -74,13 +76,29 @@ public final class MessageWriter {
     // message
     // of that queue would need a read.
     return !runtime.range.contains(message.routeKey())
-        || (message.delayMs() == 0 && keys.isKeyKnown(message.routeKey(), message.key()));
+        || (message.delayMs() == 0
+            && !message.isTimer()
+            && keys.isKeyKnown(message.routeKey(), message.key()));
   }
 
-  /** Makes {@code operation} wait for the messages' keys. Its body must release the result. */
+  /**
+   * Makes {@code operation} wait for the messages' keys and timers. Its body must release the
+   * result.
+   */
   public KeyPins pinKeys(List<MessageView> messages, DependentTask operation) {
     KeyPins pins = new KeyPins(keys);
-    messages.forEach(message -> pinKey(pins, message.routeKey(), message.key(), operation));
+    for (MessageView message : messages) {
+      if (message.isTimer()) {
+        RowKey rowKey =
+            TimerRows.createKey(
+                message.routeKey(),
+                message.key().copyToByteString(),
+                message.options().getTimerName());
+        pins.addTimer(editor.getTimerRows().pinRow(rowKey, operation));
+      } else {
+        pinKey(pins, message.routeKey(), message.key(), operation);
+      }
+    }
     return pins;
   }
 
@@ -102,8 +120,12 @@ public final class MessageWriter {
     for (int index = 0; index < outputs.size(); index++) {
       MessageView output = outputs.get(index);
       growth.recordMessage(output, hold);
-      // Whether a remote output needs a hold depends on the transfer that carries it.
-      storeMessage(output, isLocal(output) ? hold : null);
+      if (output.isTimer()) {
+        delayedMessages.changeTimer(owner, output, hold);
+      } else {
+        // Whether a remote output needs a hold depends on the transfer that carries it.
+        storeMessage(output, isLocal(output) ? hold : null);
+      }
     }
     forwardOutputs(owner);
   }
@@ -128,7 +150,7 @@ public final class MessageWriter {
     } else if (message.delayMs() > 0) {
       delayedMessages.addMessage(entry.queue, RecordView.mergeExtras(message, extras).build());
     } else {
-      editor.appendMessage(entry, message.content(), extras);
+      editor.appendMessage(entry, message, extras);
     }
     keys.releaseKey(entry);
   }

@@ -11,6 +11,8 @@ import dev.tiller.shard.ScanResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -34,7 +36,9 @@ final class QueueStepRunner {
   private final Int2ObjectMap<ArrayDeque<Step>> stepsByQueue = new Int2ObjectOpenHashMap<>();
 
   private final ArrayDeque<Integer> waitingQueueIds = new ArrayDeque<>();
-  private int runningCount;
+
+  /** Has an entry for each queue that has a running step: what runs once that step has ended. */
+  private final Int2ObjectMap<List<Runnable>> endActionsByQueue = new Int2ObjectOpenHashMap<>();
 
   QueueStepRunner(ShardRuntime runtime, QueueTable queues) {
     this.runtime = runtime;
@@ -77,16 +81,26 @@ final class QueueStepRunner {
                 }));
   }
 
+  /** Runs {@code action} now, or once the queue's running step has ended. */
+  void runAfterRunningStep(int queueId, Runnable action) {
+    List<Runnable> endActions = endActionsByQueue.get(queueId);
+    if (endActions == null) {
+      action.run();
+    } else {
+      endActions.add(action);
+    }
+  }
+
   private void startSteps() {
-    while (runningCount < MAX_CONCURRENT_STEPS && !waitingQueueIds.isEmpty()) {
+    while (endActionsByQueue.size() < MAX_CONCURRENT_STEPS && !waitingQueueIds.isEmpty()) {
       int queueId = waitingQueueIds.remove();
-      runningCount++;
+      endActionsByQueue.put(queueId, new ArrayList<>());
       stepsByQueue.get(queueId).remove().start(() -> onStepFinished(queueId));
     }
   }
 
   private void onStepFinished(int queueId) {
-    runningCount--;
+    endActionsByQueue.remove(queueId).forEach(Runnable::run);
     if (stepsByQueue.get(queueId).isEmpty()) {
       stepsByQueue.remove(queueId);
     } else {

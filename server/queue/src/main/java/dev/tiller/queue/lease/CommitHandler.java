@@ -238,8 +238,13 @@ public final class CommitHandler {
   private @Nullable Failure checkOutputQueues(Principal principal, CommitView commit) {
     Failure failure = null;
     for (int index = 0; failure == null && index < commit.outputs().size(); index++) {
-      int queueId = RouteKeys.getQueueId(commit.outputs().get(index).routeKey());
-      failure = runtime.checkAccess(principal, Principal.Right.SEND, queueId);
+      MessageView output = commit.outputs().get(index);
+      failure = runtime.checkOptions(output);
+      if (failure == null && !output.isTimer()) {
+        failure =
+            runtime.checkAccess(
+                principal, Principal.Right.SEND, RouteKeys.getQueueId(output.routeKey()));
+      }
     }
     return failure;
   }

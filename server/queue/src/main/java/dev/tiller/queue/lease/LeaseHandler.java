@@ -1,6 +1,7 @@
 package dev.tiller.queue.lease;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.LeaseView;
@@ -46,6 +47,14 @@ public final class LeaseHandler {
     Nack nack = call.getRequest().getNack();
     if (nack.getAction() == Nack.Action.UNRECOGNIZED) {
       call.fail(FailureCode.INVALID_REQUEST, "action " + nack.getActionValue() + " is unknown");
+      return;
+    }
+    Failure failure =
+        nack.getAction() == Nack.Action.DEFER
+            ? runtime.catalog.checkFeatureLevel(FeatureLevel.V4, "a deferral")
+            : null;
+    if (failure != null) {
+      call.fail(failure);
       return;
     }
     answerCall(
@@ -123,6 +132,8 @@ public final class LeaseHandler {
     }
     if (nack.getUnattempted()) {
       leases.revokeLease(entry);
+    } else if (nack.getAction() == Nack.Action.DEFER) {
+      leases.deferMessage(entry, Integer.toUnsignedLong(nack.getDelayMs()));
     } else {
       String error = nack.getError();
       leases.failAttempt(

@@ -253,6 +253,13 @@ public final class LeaseTable {
     }
   }
 
+  /** Ends a lease without counting an attempt, and keeps the key waiting for {@code delayMs}. */
+  void deferMessage(KeyEntry entry, long delayMs) {
+    revokeLease(entry);
+    editor.startBackoff(entry, delayMs);
+    runtime.metrics.deferredMessages.increment();
+  }
+
   /**
    * Ends a lease, then parks the key or retries after {@code delayMs} or the queue's backoff.
    *

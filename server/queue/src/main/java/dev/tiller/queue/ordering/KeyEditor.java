@@ -4,12 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.DecodedSize;
-import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.MessageOrigin;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -33,6 +34,8 @@ public final class KeyEditor {
   private final KeyStates states;
   private final LoadSampler loadSampler;
   private final RecentArrivals recentArrivals;
+  private final TimerRows timerRows;
+  private final MessageTtls ttls;
   private int unpublishedStoredCount;
   private int unpublishedCommittedCount;
 
@@ -49,6 +52,16 @@ public final class KeyEditor {
     this.states = states;
     this.loadSampler = loadSampler;
     recentArrivals = new RecentArrivals(metadata);
+    timerRows = new TimerRows(runtime.store);
+    ttls = new MessageTtls(runtime.catalog, metadata, keys.getQueues());
+  }
+
+  public TimerRows getTimerRows() {
+    return timerRows;
+  }
+
+  public MessageTtls getTtls() {
+    return ttls;
   }
 
   public RecentArrivals getRecentArrivals() {
@@ -60,13 +73,11 @@ public final class KeyEditor {
    *
    * @param extras the message's origin, hold and staged body, or null if it has none of them
    */
-  public void appendMessage(
-      KeyEntry entry, MessageContent content, @Nullable TransferRecord extras) {
+  public void appendMessage(KeyEntry entry, MessageView view, @Nullable TransferRecord extras) {
     long number = metadata.allocateNumber();
     recentArrivals.recordArrival(entry, number);
     long nowMs = runtime.loop.getWallClockMs();
-    StoredMessage message =
-        new StoredMessage(runtime.shardId, number, nowMs, MessageRow.getDefaultInstance(), content);
+    MessageRow attributes = ttls.recordArrival(entry.queue, view.options().getTtlMs());
     if (entry.messageCount == 0) {
       // Each message consumes a number, so this is above every sequence that the key has had.
       entry.headSequence = number;
@@ -74,8 +85,18 @@ public final class KeyEditor {
       entry.headTimeExact = true;
       entry.maxMessageBytes = 0;
       entry.hasBodyRows = false;
+      entry.hasTimers = false;
       states.prefetchState(entry);
     }
+    if (view.isTimer()) {
+      String name = view.options().getTimerName();
+      attributes = attributes.toBuilder().setTimerName(name).build();
+      entry.hasTimers = true;
+      timerRows.writeRow(
+          TimerRows.createKey(entry, name), TimerRow.newBuilder().setNumber(number).build());
+    }
+    StoredMessage message =
+        new StoredMessage(runtime.shardId, number, nowMs, attributes, view.content());
     int sizeBytes =
         extras == null
             ? insertMessageRow(entry, message)
@@ -93,6 +114,12 @@ public final class KeyEditor {
     counts.setStoredTotal(counts.getStoredTotal() + 1);
     unpublishedStoredCount++;
     loadSampler.recordOperations(entry.routeKey, 1);
+  }
+
+  /** Records that the key's first message is the timer {@code name}, which is not cancelled. */
+  public void confirmHeadTimer(KeyEntry entry, String name) {
+    entry.headTimerName = name;
+    keys.markDirty(entry);
   }
 
   /** Leases the key's first messages. */
@@ -214,17 +241,33 @@ public final class KeyEditor {
     entry.setLastError("");
   }
 
-  /** Removes the first {@code count} messages of a key without a lease and without body rows. */
+  /** Removes the first {@code count} messages of a key without a lease, unless they need a read. */
   public void discardMessages(KeyEntry entry, int count) {
-    checkState(entry.lease == null && !entry.hasBodyRows, "the key has a live lease or body rows");
+    checkState(
+        entry.lease == null && !entry.needsReadToDiscard(),
+        "the key has a live lease, body rows or timers");
     deleteMessages(entry, count);
   }
 
   /** Removes {@code messages}, which are the first ones of a key without a lease. */
   public void discardMessages(KeyEntry entry, List<StoredMessage> messages) {
     checkState(entry.lease == null, "the key has a live lease");
-    messages.forEach(message -> deleteBodyRow(entry, message.attributes().getBodyNumber()));
     deleteMessages(entry, messages.size());
+    for (StoredMessage message : messages) {
+      deleteBodyRow(entry, message.attributes().getBodyNumber());
+      String timerName = message.attributes().getTimerName();
+      if (!timerName.isEmpty()) {
+        timerRows.deleteIfCurrent(TimerRows.createKey(entry, timerName), message.number());
+      }
+    }
+  }
+
+  /** Does {@link #discardMessages(KeyEntry, List)} and counts the messages as expired. */
+  public void expireMessages(KeyEntry entry, List<StoredMessage> messages) {
+    discardMessages(entry, messages);
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setExpiredTotal(counts.getExpiredTotal() + messages.size());
+    runtime.metrics.expiredMessages.increment(messages.size());
   }
 
   /**
@@ -263,7 +306,7 @@ public final class KeyEditor {
 
   /** Returns {@code message} with {@code extras}, and records them in the key and its queue. */
   private StoredMessage applyExtras(KeyEntry entry, StoredMessage message, TransferRecord extras) {
-    MessageRow.Builder attributes = MessageRow.newBuilder();
+    MessageRow.Builder attributes = message.attributes().toBuilder();
     if (extras.hasHold()) {
       attributes.setHold(extras.getHold());
     }
@@ -309,7 +352,11 @@ public final class KeyEditor {
     entry.queue.recordCountChange(entry, -count);
     QueueRow.Builder counts = editCounts(entry);
     counts.setMessageCount(counts.getMessageCount() - count);
-    if (entry.failedAttempts > 0) {
+    if (!entry.headTimerName.isEmpty()) {
+      timerRows.writeRow(TimerRows.createKey(entry, entry.headTimerName), null);
+      entry.headTimerName = "";
+    }
+    if (entry.failedAttempts > 0 || entry.retryAtMs != 0) {
       clearFailures(entry);
     }
   }

@@ -50,6 +50,8 @@ public final class KeyEntry {
   boolean awaitingOperator;
   boolean hasBodyRows;
   boolean hasStuckKeyRow;
+  boolean hasTimers;
+  String headTimerName = "";
 
   /** If false, {@link #headStoredAtMs} may be the time of a message that has been removed. */
   boolean headTimeExact;
@@ -159,8 +161,13 @@ public final class KeyEntry {
   }
 
   /** Returns whether the messages must be read before they can be discarded. */
-  public boolean hasBodyRows() {
-    return hasBodyRows;
+  public boolean needsReadToDiscard() {
+    return hasBodyRows || hasTimers;
+  }
+
+  /** Returns the name of the first message if it is a timer that is known not to be cancelled. */
+  public String getHeadTimerName() {
+    return headTimerName;
   }
 
   /** Returns whether a worker parked the key, which exempts it from dead-lettering. */
@@ -206,7 +213,7 @@ public final class KeyEntry {
 
   /** Returns about the size of the key's row. A character of the error takes up to three bytes. */
   int estimateRowBytes() {
-    return ROW_OVERHEAD_BYTES + key.length + 3 * lastError.length();
+    return ROW_OVERHEAD_BYTES + key.length + 3 * lastError.length() + headTimerName.length();
   }
 
   boolean isReady() {
@@ -252,6 +259,8 @@ public final class KeyEntry {
     awaitingOperator = row.getAwaitingOperator();
     hasBodyRows = row.getHasBodyRows();
     hasStuckKeyRow = row.getHasStuckKeyRow();
+    hasTimers = row.getHasTimers();
+    headTimerName = row.getHeadTimerName();
   }
 
   /** Starts a mutation of {@code table} whose key's suffix starts with {@link #key}. */

@@ -90,6 +90,12 @@ public final class QueueTable {
             .setHasDeadLetters(counts.getHasDeadLetters())
             .setMaxStateBytes(queue.getMaxStateBytes())
             .setLegacyPurgeNumber(counts.getLegacyPurgeNumber());
+    child
+        .setMinMessageTtlMs(counts.getMinMessageTtlMs())
+        .setMaxExpiryTickMs(counts.getMaxExpiryTickMs());
+    if (counts.hasTtlStartTickMs()) {
+      child.setTtlStartTickMs(counts.getTtlStartTickMs());
+    }
     if (counts.getDelayIndexRowCount() > 0 || counts.hasDelayIndexBuild()) {
       counts.setDelayIndexNeedsTrim(true);
       child.getDelayIndexBuildBuilder().setEndNumber(nextNumber).setCursorRouteKey(splitKey);

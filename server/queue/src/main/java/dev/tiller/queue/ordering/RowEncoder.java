@@ -54,6 +54,8 @@ final class RowEncoder {
     writeFlag(KeyRow.HAS_STUCK_KEY_ROW_FIELD_NUMBER, entry.hasStuckKeyRow);
     writeFlag(KeyRow.AWAITING_OPERATOR_FIELD_NUMBER, entry.awaitingOperator);
     writeUnsigned(KeyRow.FAILURE_NUMBER_FIELD_NUMBER, entry.failureNumber);
+    writeFlag(KeyRow.HAS_TIMERS_FIELD_NUMBER, entry.hasTimers);
+    writeText(KeyRow.HEAD_TIMER_NAME_FIELD_NUMBER, entry.headTimerName);
     flushRow(writer);
   }
 
@@ -75,6 +77,13 @@ final class RowEncoder {
     writeFlag(QueueRow.DELAY_INDEX_NEEDS_TRIM_FIELD_NUMBER, row.getDelayIndexNeedsTrim());
     writeUnsigned(QueueRow.MIN_DUE_MS_FIELD_NUMBER, row.getMinDueMs());
     writeFixed64(QueueRow.SCAN_ROUTE_KEY_FIELD_NUMBER, row.getScanRouteKey());
+    writeUnsigned(QueueRow.EXPIRED_TOTAL_FIELD_NUMBER, row.getExpiredTotal());
+    writeUnsigned(QueueRow.MIN_MESSAGE_TTL_MS_FIELD_NUMBER, row.getMinMessageTtlMs());
+    writeUnsigned(QueueRow.MAX_EXPIRY_TICK_MS_FIELD_NUMBER, row.getMaxExpiryTickMs());
+    if (row.hasTtlStartTickMs()) {
+      writeTag(QueueRow.TTL_START_TICK_MS_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
+      writeVarint(row.getTtlStartTickMs());
+    }
     if (row.hasMaxStateBytes()) {
       writeTag(QueueRow.MAX_STATE_BYTES_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
       writeVarint(row.getMaxStateBytes());

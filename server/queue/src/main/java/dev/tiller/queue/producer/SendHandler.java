@@ -131,6 +131,9 @@ public final class SendHandler {
       if (failure != null && failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
         failure = null;
       }
+      if (failure == null) {
+        failure = runtime.checkOptions(send.messages().get(index));
+      }
     }
     return failure;
   }

@@ -18,6 +18,10 @@ public final class QueueMetrics {
   public final Counter expiredIdempotencyKeys;
   public final Counter trimmedIdempotencyRecords;
   public final Counter deadLetteredMessages;
+  public final Counter expiredMessages;
+  public final Counter deferredMessages;
+  public final Counter setTimers;
+  public final Counter cancelledTimers;
   public final Counter redeliveries;
   public final Counter expiredLeases;
   public final Counter rejectedCommits;
@@ -56,6 +60,10 @@ public final class QueueMetrics {
     expiredIdempotencyKeys = registry.counter("tiller.idempotency.keys.expired");
     trimmedIdempotencyRecords = registry.counter("tiller.idempotency.records.trimmed");
     deadLetteredMessages = registry.counter("tiller.messages.dead.lettered");
+    expiredMessages = registry.counter("tiller.messages.expired");
+    deferredMessages = registry.counter("tiller.messages.deferred");
+    setTimers = registry.counter("tiller.timers.set");
+    cancelledTimers = registry.counter("tiller.timers.cancelled");
     redeliveries = registry.counter("tiller.redeliveries");
     expiredLeases = registry.counter("tiller.leases.expired");
     rejectedCommits = registry.counter("tiller.commits.rejected");

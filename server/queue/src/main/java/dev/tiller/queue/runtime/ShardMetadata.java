@@ -16,6 +16,7 @@ public final class ShardMetadata {
   private final ShardRow.Builder row;
   private final IssuerHistory issuers;
   private final ShardClock clock;
+  private long lastTickMs;
 
   /** Continues from the stored row, or starts a new shard if {@code value} is null. */
   public ShardMetadata(ShardRuntime runtime, @Nullable ByteString value) {
@@ -28,6 +29,7 @@ public final class ShardMetadata {
             : RowCodec.parseRow(ShardRow.parser(), value).toBuilder();
     issuers = new IssuerHistory(runtime, row);
     clock = new ShardClock(runtime, row);
+    lastTickMs = runtime.loop.getMonotonicMs();
     runtime.metrics.currentParkedKeys.add(row.getParkedKeyCount());
     runtime.addStopAction(() -> runtime.metrics.currentParkedKeys.add(-row.getParkedKeyCount()));
   }
@@ -69,8 +71,15 @@ public final class ShardMetadata {
     return row.getTickClockMs();
   }
 
+  /** Returns the tick clock plus the elapsed part of the current tick. */
+  public long getPreciseTickClockMs() {
+    long elapsedMs = runtime.loop.getMonotonicMs() - lastTickMs;
+    return row.getTickClockMs() + Math.min(runtime.timing.tickMs(), elapsedMs);
+  }
+
   /** Counts one tick. */
   public void advanceTickClock() {
+    lastTickMs = runtime.loop.getMonotonicMs();
     row.setTickClockMs(row.getTickClockMs() + runtime.timing.tickMs());
   }
 

@@ -1,7 +1,9 @@
 package dev.tiller.queue.runtime;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.ResponseHandler;
@@ -202,6 +204,16 @@ public final class ShardRuntime {
             FailureCode.PERMISSION_DENIED,
             "\"%s\" lacks the %s right on queue %s"
                 .formatted(principal.getName(), right, describeQueue(principal, queueId)));
+  }
+
+  /**
+   * Returns the refusal if the cluster's feature level does not allow a message's options, or null.
+   */
+  public @Nullable Failure checkOptions(MessageView message) {
+    return message.hasOptions()
+        ? catalog.checkFeatureLevel(
+            FeatureLevel.V4, message.isTimer() ? "a timer" : "a message with a TTL or a topic")
+        : null;
   }
 
   /** Returns a queue's name in quotes if {@code principal} may know it, and otherwise its ID. */

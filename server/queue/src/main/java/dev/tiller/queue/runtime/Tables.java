@@ -76,6 +76,9 @@ public final class Tables {
   /** Rows of data format 3, at most one for each key of {@link #WATERMARK}. Nothing reads them. */
   public static final int EARLIER_WATERMARKS = 20;
 
+  /** By route key, length of the ordering key, ordering key and the timer's name. */
+  public static final int TIMER = 25;
+
   /**
    * The tables above whose rows are deleted page by page with their queue. A feature declares its
    * tables in {@link ShardComponent#getTables} instead.
@@ -84,6 +87,7 @@ public final class Tables {
       List.of(
           new TableDescriptor(DELAY_INDEX, TableDescriptor.Scope.QUEUE),
           new TableDescriptor(STATE, TableDescriptor.Scope.KEY),
+          new TableDescriptor(TIMER, TableDescriptor.Scope.KEY),
           new TableDescriptor(IDLE_STATE, TableDescriptor.Scope.KEY));
 
   private Tables() {}

@@ -1,0 +1,287 @@
+package dev.tiller.queue.expiry;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.expiry.StaleMessages.Head;
+import dev.tiller.queue.expiry.StaleMessages.Outcome;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.MessageTtls;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.rows.KeyRow;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.QueueRowOrBuilder;
+import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardComponent;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.ScanResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the expired messages that no worker asks for. It scans the key rows of each queue with a
+ * TTL, and reads the first messages of the keys that are old enough. Queues take turns page by
+ * page.
+ */
+public final class MessageSweeper implements ShardComponent {
+  private static final int SWEEPS_PER_TTL = 4;
+  private static final long MAX_INTERVAL_MS = TimeUnit.HOURS.toMillis(1);
+
+  /** Paces the pages in which nothing has expired. */
+  private static final int IDLE_ROWS_PER_MS = 5;
+
+  /** A key with ever more expired messages must not keep the sweep at its page. */
+  private static final int MAX_STEPS_PER_PAGE = 256;
+
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
+  private final MessageTtls ttls;
+  private final StaleMessages staleMessages;
+  private final Map<Integer, Sweep> lastSweeps = new HashMap<>();
+
+  /** The running sweeps. The first one has a page in progress. */
+  private final ArrayDeque<Sweep> runningSweeps = new ArrayDeque<>();
+
+  private boolean queuesLoaded;
+
+  /** Creates an idle sweeper. */
+  public MessageSweeper(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      MessageTtls ttls,
+      StaleMessages staleMessages) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.keys = keys;
+    this.ttls = ttls;
+    this.staleMessages = staleMessages;
+    queuesLoaded = !metadata.getRow().getHasMessageTtls();
+  }
+
+  @Override
+  public void onTick() {
+    if (!queuesLoaded) {
+      queuesLoaded = true;
+      TableScan.scanTable(runtime, Tables.QUEUE, runtime.range, this::loadQueues, () -> {});
+    }
+    Map<Integer, Long> ttlMsByQueue = findShortestTtls();
+    lastSweeps
+        .entrySet()
+        .removeIf(
+            entry -> !ttlMsByQueue.containsKey(entry.getKey()) && entry.getValue().cursor == null);
+    ttlMsByQueue.forEach(this::startSweepIfDue);
+  }
+
+  private void loadQueues(List<Row> queueRows, Runnable continuation) {
+    for (Row row : queueRows) {
+      int queueId = RouteKeys.getQueueId(row.key().routeKey());
+      if (RowCodec.parseRow(QueueRow.parser(), row.value()).getMinMessageTtlMs() != 0
+          && !runtime.catalog.isDeleted(queueId)) {
+        keys.getQueues().getQueue(queueId);
+      }
+    }
+    continuation.run();
+  }
+
+  private Map<Integer, Long> findShortestTtls() {
+    Map<Integer, Long> ttlMsByQueue = new HashMap<>();
+    for (int queueId :
+        runtime.catalog.findQueuesWithMessageTtl(
+            RouteKeys.getQueueId(runtime.range.start()),
+            RouteKeys.getQueueId(runtime.range.end() - 1))) {
+      ttlMsByQueue.put(queueId, ttls.getQueueTtlMs(queueId));
+    }
+    if (metadata.getRow().getHasMessageTtls()) {
+      for (QueueState queue : keys.getQueues().listLoadedQueues()) {
+        long ttlMs = queue.getCounts().getMinMessageTtlMs();
+        if (ttlMs != 0 && !runtime.catalog.isDeleted(queue.queueId)) {
+          ttlMsByQueue.merge(queue.queueId, ttlMs, MessageTtls::selectShorterTtlMs);
+        }
+      }
+    }
+    return ttlMsByQueue;
+  }
+
+  private void startSweepIfDue(int queueId, long ttlMs) {
+    Sweep last = lastSweeps.get(queueId);
+    long intervalMs = Math.min(MAX_INTERVAL_MS, ttlMs / SWEEPS_PER_TTL);
+    if (last == null
+        || (last.cursor == null
+            && (last.incomplete || metadata.getTickClockMs() - last.startTickMs >= intervalMs))) {
+      Sweep sweep = new Sweep(queueId, ttlMs);
+      lastSweeps.put(queueId, sweep);
+      runningSweeps.add(sweep);
+      if (runningSweeps.size() == 1) {
+        sweep.scanPage();
+      }
+    }
+  }
+
+  private void continueSweeps() {
+    Sweep previous = runningSweeps.remove();
+    if (previous.cursor != null) {
+      runningSweeps.add(previous);
+    }
+    if (!runningSweeps.isEmpty()) {
+      runningSweeps.element().scanPage();
+    }
+  }
+
+  /** One pass over a queue's keys. */
+  private final class Sweep {
+    private final int queueId;
+    private final long ttlMs;
+    private final long startTickMs = metadata.getTickClockMs();
+
+    /** Null once the pass has ended. */
+    private @Nullable RowKey cursor;
+
+    /** The pass has left an expired message behind. */
+    private boolean incomplete;
+
+    private int pageStepCount;
+    private long pauseMs;
+
+    Sweep(int queueId, long ttlMs) {
+      this.queueId = queueId;
+      this.ttlMs = ttlMs;
+      cursor = RowKey.of(Tables.KEY, runtime.getQueueRange(queueId).start());
+    }
+
+    void scanPage() {
+      TableScan.scanPage(
+          runtime,
+          requireNonNull(cursor),
+          runtime.getQueueRange(queueId).end(),
+          runtime.sizes.pageRows(),
+          this::onPage);
+    }
+
+    private void onPage(ScanResult page) {
+      pageStepCount = 0;
+      pauseMs = 1L + page.rows().size() / IDLE_ROWS_PER_MS;
+      if (runtime.catalog.isDeleted(queueId)) {
+        finishPage(null);
+        return;
+      }
+      if (page.rows().isEmpty() && !metadata.getRow().getHasMessageTtls()) {
+        // An empty queue stays out of memory.
+        finishPage(page.nextKey());
+        return;
+      }
+      DependentTask reads = new DependentTask();
+      QueueState queue = keys.getQueues().acquireQueue(queueId, reads);
+      List<KeyEntry> entries =
+          page.rows().stream()
+              .filter(this::mayHaveExpired)
+              .map(row -> keys.acquireKey(row.key().routeKey(), row.key().suffix(), reads))
+              .toList();
+      reads.start(
+          () -> {
+            if (!page.rows().isEmpty() && !runtime.catalog.isDeleted(queueId)) {
+              ttls.startQueueTtl(queue);
+            }
+            ArrayDeque<Head> heads = new ArrayDeque<>();
+            entries.forEach(entry -> heads.add(new Head(entry, 1)));
+            resolveHeads(
+                heads,
+                () -> {
+                  entries.forEach(keys::releaseKey);
+                  if (page.nextKey() == null) {
+                    forgetExpiredTtls(queue);
+                  }
+                  finishPage(page.nextKey());
+                });
+          });
+    }
+
+    /** The wall clock only saves reads. A key from its future is read, too. */
+    private boolean mayHaveExpired(Row row) {
+      long storedAtMs = RowCodec.parseRow(KeyRow.parser(), row.value()).getHeadStoredAtMs();
+      long ageMs = runtime.loop.getWallClockMs() - storedAtMs;
+      return ageMs < 0 || ageMs >= ttlMs;
+    }
+
+    /** Reads about a page of messages per step, and twice as many of a key after each removal. */
+    private void resolveHeads(ArrayDeque<Head> heads, Runnable onFinished) {
+      if (heads.isEmpty() || pageStepCount++ == MAX_STEPS_PER_PAGE) {
+        incomplete |= !heads.isEmpty();
+        onFinished.run();
+        return;
+      }
+      List<Head> step = new ArrayList<>();
+      long byteCount = 0;
+      while (!heads.isEmpty() && byteCount < runtime.sizes.pageBytes()) {
+        Head head = heads.remove();
+        step.add(head);
+        byteCount += head.maxCount * estimateMessageBytes(head.entry);
+      }
+      staleMessages.resolveHeads(
+          step,
+          () -> {
+            Runnable next = () -> resolveHeads(heads, onFinished);
+            if (addChangedKeys(step, heads)) {
+              pauseMs = 0;
+              runtime.store.afterCommit(next);
+            } else {
+              runtime.scheduleTask(0, next);
+            }
+          });
+    }
+
+    /** Adds the changed keys that have messages left, and returns whether any key has changed. */
+    private boolean addChangedKeys(List<Head> step, ArrayDeque<Head> heads) {
+      boolean changed = false;
+      for (Head head : step) {
+        incomplete |= head.getOutcome() == Outcome.BLOCKED;
+        if (head.getOutcome() == Outcome.CHANGED) {
+          changed = true;
+          long fittingCount = 1 + runtime.sizes.pageBytes() / estimateMessageBytes(head.entry);
+          if (head.entry.getMessageCount() > 0) {
+            heads.add(new Head(head.entry, (int) Math.min(2L * head.maxCount, fittingCount)));
+          }
+        }
+      }
+      return changed;
+    }
+
+    private long estimateMessageBytes(KeyEntry entry) {
+      return (long) entry.getMaxMessageBytes() + entry.getBaseBytes();
+    }
+
+    /** Ends a queue's sweeps once each message's own TTL had passed before a complete pass. */
+    private void forgetExpiredTtls(QueueState queue) {
+      QueueRowOrBuilder counts = queue.getCounts();
+      if (counts.getMinMessageTtlMs() != 0
+          && counts.getMaxExpiryTickMs() < startTickMs
+          && !incomplete
+          && !runtime.catalog.isDeleted(queueId)) {
+        keys.getQueues().editCounts(queue).clearMinMessageTtlMs().clearMaxExpiryTickMs();
+        runtime.store.requestCommit();
+      }
+    }
+
+    private void finishPage(@Nullable RowKey nextKey) {
+      runtime.scheduleTask(
+          pauseMs,
+          () -> {
+            cursor = nextKey;
+            continueSweeps();
+          });
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.BILLING;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.TINY_SIZES;
+import static dev.tiller.queue.TestCluster.TRACKING;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestCluster.getFailureCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.MessageOptions;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.testsupport.InMemoryRowStore;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MessageTtlTest {
+  private final TestCluster cluster = new TestCluster(TINY_SIZES, 1 << 20);
+
+  @Test
+  void expiredMessagesAreSkippedAtAnyPositionOfTheirKey() {
+    sendMessages(
+        createExpiring("k", "a", 100),
+        createExpiring("k", "b", 0),
+        createExpiring("k", "c", 100),
+        createExpiring("k", "d", 101));
+    cluster.loop.advanceMs(101);
+
+    TestWorker worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(1).setMaxRunLength(10));
+
+    assertThat(worker.drainMessages()).containsExactly("b", "d");
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getExpiredTotal)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {AUDIT, BILLING})
+  void messagesWithoutAWorkerMoveToTheDeadLetterQueueInOrderAfterAFailoverAndASplit(
+      int deadLetterQueueId) {
+    cluster.catalog.editSettings(
+        DISPATCH, settings -> settings.setDeadLetterQueueId(deadLetterQueueId));
+    List<String> bodies =
+        IntStream.range(0, 60).mapToObj(index -> index % 6 + " " + index).toList();
+    bodies.forEach(body -> sendMessages(createExpiring(body.substring(0, 1), body, 4000)));
+    cluster.failOver(DISPATCH);
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 31));
+
+    cluster.loop.advanceMs(3900);
+    assertThat(countReady()).isEqualTo(60);
+    cluster.loop.advanceMs(2200);
+
+    assertThat(countReady()).isZero();
+    assertThat(groupByKey(cluster.subscribeWorker(deadLetterQueueId, 1).drainMessages()))
+        .isEqualTo(groupByKey(bodies));
+  }
+
+  @Test
+  void queueTtlOfWaitingMessagesStartsWhenItIsSet() {
+    cluster.sendMessages(DISPATCH, "k", "old");
+    cluster.loop.advanceMs(60_000);
+    setQueueTtlMs(4000);
+
+    cluster.loop.advanceMs(3900);
+    assertThat(countReady()).isEqualTo(1);
+    cluster.loop.advanceMs(2000);
+    assertThat(countReady()).isZero();
+  }
+
+  @Test
+  void messageStoredWhileTheTtlWasOffGetsAWholeTtl() {
+    cluster.sendMessages(DISPATCH, "a", "first");
+    setQueueTtlMs(4000);
+    cluster.loop.advanceMs(1000);
+    setQueueTtlMs(0);
+    cluster.loop.advanceMs(60_000);
+    cluster.sendMessages(DISPATCH, "b", "second");
+    setQueueTtlMs(4000);
+    cluster.loop.advanceMs(3900);
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).contains("second");
+  }
+
+  @Test
+  void raisingTheQueueTtlKeepsWaitingMessages() {
+    setQueueTtlMs(1000);
+    cluster.sendMessages(DISPATCH, "k", "m");
+    setQueueTtlMs(10_000);
+    cluster.loop.advanceMs(9000);
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).containsExactly("m");
+  }
+
+  @Test
+  void clockJumpExpiresNothing() {
+    setQueueTtlMs(10_000);
+    cluster.sendMessages(DISPATCH, "k", "m");
+    cluster.loop.shiftWallClock(Limits.MAX_DELAY_MS);
+    cluster.loop.advanceMs(6000);
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).containsExactly("m");
+  }
+
+  @Test
+  void leasedMessageCanBeCommittedAfterItsTtlButIsNotDeliveredAgain() {
+    sendMessages(createExpiring("a", "a", 100), createExpiring("b", "b", 100));
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
+    List<Grant> grants = worker.takeGrants();
+    cluster.loop.advanceMs(3000);
+
+    assertThat(worker.commit(grants.get(0)).getFinalResponse().hasCommit()).isTrue();
+    worker.nack(grants.get(1), Nack.newBuilder().setAction(Nack.Action.PARK));
+    cluster.loop.advanceMs(1000);
+
+    assertThat(countReady()).isZero();
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getExpiredTotal)).isEqualTo(1);
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isZero();
+  }
+
+  @Test
+  void ttlOfAForwardedDelayedMessageStartsWhenItIsDue() {
+    cluster
+        .openProducer(BILLING)
+        .send(1, createExpiring("k", "m", 1000).toBuilder().setDelayMs(5000).build());
+
+    cluster.loop.advanceMs(5900);
+    assertThat(countReady()).isEqualTo(1);
+    cluster.loop.advanceMs(1000);
+    assertThat(countReady()).isZero();
+  }
+
+  @Test
+  void heldOutputDoesNotExpireBeforeItsCommitIsComplete() {
+    cluster.catalog.editSettings(
+        AUDIT, settings -> settings.setMessageTtlMs(100).setDeadLetterQueueId(TRACKING));
+    cluster.sendMessages(DISPATCH, "k", "m");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    cluster.getShard(BILLING).setReachable(false);
+    worker.commit(
+        worker.takeOnlyGrant(),
+        createMessage(AUDIT, "k", "audit"),
+        createMessage(BILLING, "k", "invoice"));
+    TestWorker deadLetters = cluster.subscribeWorker(TRACKING, 1);
+
+    cluster.loop.advanceMs(3000);
+    assertThat(cluster.sumStatistic(AUDIT, ShardQueueStats::getExpiredTotal)).isZero();
+    cluster.getShard(BILLING).setReachable(true);
+    cluster.loop.advanceMs(3000);
+    assertThat(deadLetters.drainMessages()).containsExactly("audit");
+  }
+
+  @Test
+  void sweepsEndAfterTheLastTtl() {
+    sendMessages(createExpiring("a", "a", 100), createExpiring("b", "b", 0));
+    cluster.loop.advanceMs(3000);
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.pauseScans(key -> key.table() == Tables.KEY);
+
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(store.resumeReads()).isZero();
+    assertThat(countReady()).isEqualTo(1);
+  }
+
+  @Test
+  void ttlNeedsAValidValueAndFeatureLevel4() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+
+    assertThat(getFailureCode(producer.send(1, createExpiring("k", "m", Limits.MAX_TTL_MS + 1))))
+        .isEqualTo(FailureCode.INVALID_REQUEST);
+    cluster.catalog.featureLevel = FeatureLevel.V3;
+    assertThat(getFailureCode(producer.send(1, createExpiring("k", "m", 1))))
+        .isEqualTo(FailureCode.UNSUPPORTED_VERSION);
+  }
+
+  private static OutgoingMessage createExpiring(String key, String body, long ttlMs) {
+    return createMessage(DISPATCH, key, body).toBuilder()
+        .setOptions(MessageOptions.newBuilder().setTtlMs(ttlMs))
+        .build();
+  }
+
+  private static Map<Character, List<String>> groupByKey(List<String> bodies) {
+    return bodies.stream().collect(Collectors.groupingBy(body -> body.charAt(0)));
+  }
+
+  private void sendMessages(OutgoingMessage... messages) {
+    assertThat(cluster.openProducer(DISPATCH).send(1, messages).getFinalResponse().hasSend())
+        .isTrue();
+  }
+
+  private void setQueueTtlMs(long ttlMs) {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMessageTtlMs(ttlMs));
+  }
+
+  private long countReady() {
+    return cluster.sumStatistic(DISPATCH, ShardQueueStats::getReadyCount);
+  }
+}

@@ -1,0 +1,251 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.TINY_SIZES;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestCluster.getFailureCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.MessageOptions;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.PurgeQueue;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.InMemoryRowStore;
+import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimerTest {
+  private final TestCluster cluster = new TestCluster(TINY_SIZES, 1 << 20);
+  private TestWorker worker = subscribeWorker(1);
+
+  @Test
+  void replacedTimerIsDeliveredOnceWithItsNameAfterAFailover() {
+    commitTimers("k", setTimer("k", "deadline", 1000), setTimer("k", "reminder", 1500));
+    commitTimers("k", setTimer("k", "deadline", 3000), cancelTimer("k", "reminder"));
+    assertThat(countDelayed()).isEqualTo(1);
+    failOver(1);
+
+    cluster.loop.advanceMs(2999);
+    assertThat(worker.takeGrants()).isEmpty();
+    cluster.loop.advanceMs(20);
+    Grant grant = worker.takeOnlyGrant();
+    assertThat(grant.getTimerName()).isEqualTo("deadline");
+    assertThat(TestWorker.getBodies(List.of(grant))).containsExactly("deadline 3000");
+
+    cluster.failOver(DISPATCH);
+    assertThat(worker.commit(grant).getFinalResponse().hasCommit()).isTrue();
+    assertNoRowIsLeft();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dueTimerBehindTheMessageThatCancelsOrReplacesItIsNotDelivered(boolean replaces) {
+    commitTimers("k", setTimer("k", "deadline", 1000));
+    failOver(0);
+    cluster.sendMessages(DISPATCH, "k", "confirm");
+    cluster.loop.advanceMs(1100);
+    cluster.sendMessages(DISPATCH, "k", "later");
+
+    worker.addCredit(1);
+    Grant grant = worker.takeOnlyGrant();
+    assertThat(TestWorker.getBodies(List.of(grant))).containsExactly("confirm");
+    worker.commit(grant, replaces ? setTimer("k", "deadline", 0) : cancelTimer("k", "deadline"));
+    cluster.loop.advanceMs(20);
+    failOver(1);
+
+    assertThat(worker.drainMessages())
+        .isEqualTo(replaces ? List.of("later", "deadline 0") : List.of("later"));
+    assertNoRowIsLeft();
+  }
+
+  @Test
+  void timerCanSetItselfAgain() {
+    commitTimers("k", setTimer("k", "poll", 100));
+    cluster.loop.advanceMs(120);
+    worker.commit(worker.takeOnlyGrant(), setTimer("k", "poll", 200));
+    worker.addCredit(1);
+    cluster.loop.advanceMs(220);
+
+    assertThat(worker.drainMessages()).containsExactly("poll 200");
+    assertNoRowIsLeft();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Tables.DELAY_INDEX, Tables.DELAYED_MESSAGE, Tables.TIMER})
+  void cancellationThatRacesWithTheDueTimeWins(int pausedTable) {
+    commitTimers("k", setTimer("k", "deadline", 1000));
+    failOver(1);
+    cluster.sendMessages(DISPATCH, "k", "confirm");
+    Grant grant = worker.takeOnlyGrant();
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.pauseReads(key -> key.table() == pausedTable);
+    store.pauseScans(key -> key.table() == pausedTable);
+    if (pausedTable != Tables.TIMER) {
+      cluster.loop.advanceMs(1100);
+    }
+
+    RecordingCall commit = worker.commit(grant, cancelTimer("k", "deadline"));
+    cluster.loop.advanceMs(1100);
+    assertThat(store.resumeReads()).isPositive();
+    worker.addCredit(1);
+    cluster.loop.advanceMs(100);
+
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    assertThat(worker.takeGrants()).isEmpty();
+    assertNoRowIsLeft();
+  }
+
+  @Test
+  void timersAreCancelledWhileASplitRebuildsTheirIndex() {
+    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "k" + index).toList();
+    keys.forEach(key -> commitTimers(key, setTimer(key, "deadline", 2000)));
+    cluster.maxBatchesAfterSplit = 0;
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 30));
+    for (TestShard shard : cluster.shards) {
+      shard.store.pauseScans(key -> key.table() == Tables.DELAYED_MESSAGE);
+      shard.resumeCommits();
+    }
+    cluster.loop.runUntilIdle();
+    worker = subscribeWorker(1);
+
+    keys.subList(1, keys.size()).forEach(key -> commitTimers(key, cancelTimer(key, "deadline")));
+    assertThat(cluster.shards.stream().mapToInt(shard -> shard.store.resumeReads()).sum())
+        .isPositive();
+    cluster.loop.advanceMs(3000);
+
+    assertThat(worker.drainMessages()).containsExactly("deadline 2000");
+    assertNoRowIsLeft();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeAndDeletionRemoveWaitingAndDueTimers(boolean deletes) {
+    commitTimers("k", setTimer("k", "a", 100), setTimer("k", "b", 100), setTimer("k", "c", 60_000));
+    failOver(0);
+    cluster.loop.advanceMs(200);
+
+    if (deletes) {
+      cluster.catalog.deleteQueue(DISPATCH);
+    } else {
+      ShardAdminRequest.Builder purge =
+          ShardAdminRequest.newBuilder().setPurgeQueue(PurgeQueue.getDefaultInstance());
+      assertThat(
+              cluster
+                  .callAdmin(RouteKeys.getQueueStart(DISPATCH), purge)
+                  .getShardAdmin()
+                  .getPurgedCount())
+          .isEqualTo(3);
+    }
+    cluster.loop.advanceMs(1000);
+
+    assertNoRowIsLeft();
+  }
+
+  @Test
+  void workerOfThePreviousReleaseGetsATimerWithoutItsName() {
+    commitTimers("k", setTimer("k", "deadline", 100));
+    failOver(0);
+    cluster.loop.advanceMs(200);
+
+    Grant grant = cluster.subscribeWorker(DISPATCH, 1).takeOnlyGrant();
+
+    assertThat(grant.getTimerName()).isEmpty();
+    assertThat(TestWorker.getBodies(List.of(grant))).containsExactly("deadline 100");
+  }
+
+  @Test
+  void invalidTimersAreRefusedAndLeaveTheLeaseValid() {
+    cluster.sendMessages(DISPATCH, "k", "m");
+    Grant grant = worker.takeOnlyGrant();
+
+    assertThat(getFailureCode(worker.commit(grant, setTimer("other", "a", 1))))
+        .isEqualTo(FailureCode.INVALID_REQUEST);
+    assertThat(getFailureCode(worker.commit(grant, setTimer("k", "a b", 1))))
+        .isEqualTo(FailureCode.INVALID_REQUEST);
+    assertThat(getFailureCode(worker.commit(grant, cancelTimer("k", ""))))
+        .isEqualTo(FailureCode.INVALID_REQUEST);
+    assertThat(getFailureCode(cluster.openProducer(DISPATCH).send(1, setTimer("k", "a", 1))))
+        .isEqualTo(FailureCode.INVALID_REQUEST);
+    cluster.catalog.featureLevel = FeatureLevel.V3;
+    assertThat(getFailureCode(worker.commit(grant, setTimer("k", "a", 1))))
+        .isEqualTo(FailureCode.UNSUPPORTED_VERSION);
+    assertThat(worker.commit(grant).getFinalResponse().hasCommit()).isTrue();
+  }
+
+  @Test
+  void timerNeedsOnlyTheConsumeRight() {
+    failOver(0);
+    Principal consumer =
+        new TestPrincipal("consumer", false, (right, queue) -> right == Principal.Right.CONSUME);
+    worker =
+        new TestWorker(
+            cluster,
+            Subscribe.newBuilder().setWorkerId(99).addQueueIds(DISPATCH).setCredit(1),
+            consumer);
+
+    commitTimers("k", setTimer("k", "deadline", 1000));
+
+    assertThat(countDelayed()).isEqualTo(1);
+  }
+
+  private static OutgoingMessage setTimer(String key, String name, long delayMs) {
+    return createMessage(DISPATCH, key, name + " " + delayMs).toBuilder()
+        .setDelayMs(delayMs)
+        .setOptions(MessageOptions.newBuilder().setTimerName(name))
+        .build();
+  }
+
+  private static OutgoingMessage cancelTimer(String key, String name) {
+    return createMessage(DISPATCH, key, "").toBuilder()
+        .setOptions(MessageOptions.newBuilder().setTimerName(name).setCancelsTimer(true))
+        .build();
+  }
+
+  private TestWorker subscribeWorker(int credit) {
+    return cluster.subscribeWorker(
+        Subscribe.newBuilder()
+            .addQueueIds(DISPATCH)
+            .setCredit(credit)
+            .setMaxRunLength(10)
+            .setAcceptsTimerNames(true));
+  }
+
+  private void failOver(int credit) {
+    cluster.failOver(DISPATCH);
+    worker = subscribeWorker(credit);
+  }
+
+  private void commitTimers(String key, OutgoingMessage... timers) {
+    cluster.sendMessages(DISPATCH, key, "m");
+    assertThat(worker.commit(worker.takeOnlyGrant(), timers).getFinalResponse().hasCommit())
+        .isTrue();
+    worker.addCredit(1);
+  }
+
+  private long countDelayed() {
+    return cluster.sumStatistic(DISPATCH, ShardQueueStats::getDelayedCount);
+  }
+
+  private void assertNoRowIsLeft() {
+    assertThat(countDelayed()).isZero();
+    for (int table :
+        List.of(Tables.TIMER, Tables.DELAYED_MESSAGE, Tables.DELAY_INDEX, Tables.MESSAGE)) {
+      assertThat(cluster.shards.stream().mapToLong(shard -> shard.countRows(table)).sum())
+          .as("rows of table %d", table)
+          .isZero();
+    }
+  }
+}
