@@ -36,7 +36,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-verifier</artifactId>
+      <artifactId>tiller-local-cluster</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

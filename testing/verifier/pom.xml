@@ -14,12 +14,8 @@
   <dependencies>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-client-core</artifactId>
+      <artifactId>tiller-local-cluster</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -21,7 +21,6 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
-        <include>workloads/**</include>
         <include>client/python/pyproject.toml</include>
         <include>client/python/src/tiller/*.*</include>
         <include>client/typescript/*.json</include>

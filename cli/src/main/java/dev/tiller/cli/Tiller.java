@@ -1,15 +1,11 @@
 package dev.tiller.cli;
 
-import dev.tiller.cli.bench.BenchCommand;
-import dev.tiller.cli.bench.DevCommand;
-import dev.tiller.cli.bench.ScenarioCommand;
-import dev.tiller.cli.bench.interfaces.BenchInterfacesCommand;
 import dev.tiller.cli.broker.BrokerCommand;
 import dev.tiller.cli.broker.EnvironmentVariables;
-import dev.tiller.cli.chaos.ChaosCommand;
 import dev.tiller.cli.cluster.ClusterCommand;
 import dev.tiller.cli.common.TerminalText;
 import dev.tiller.cli.demo.DemoCommand;
+import dev.tiller.cli.dev.DevCommand;
 import dev.tiller.cli.message.LeaseCommand;
 import dev.tiller.cli.message.ReceiveCommand;
 import dev.tiller.cli.message.SendCommand;
@@ -17,14 +13,14 @@ import dev.tiller.cli.message.StateCommand;
 import dev.tiller.cli.producer.ProducerCommand;
 import dev.tiller.cli.queue.QueueCommand;
 import dev.tiller.cli.security.SecurityCommand;
-import dev.tiller.cli.simulate.SimulateCommand;
-import dev.tiller.cli.simulate.SimulateFleetCommand;
 import dev.tiller.cli.token.TokenCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.Security;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,10 +43,6 @@ public final class Tiller {
           SecurityCommand.class,
           DemoCommand.class,
           DevCommand.class,
-          BenchCommand.class,
-          BenchInterfacesCommand.class,
-          ScenarioCommand.class,
-          ChaosCommand.class,
           QueueCommand.class,
           SendCommand.class,
           ReceiveCommand.class,
@@ -58,9 +50,7 @@ public final class Tiller {
           StateCommand.class,
           ProducerCommand.class,
           ClusterCommand.class,
-          TokenCommand.class,
-          SimulateCommand.class,
-          SimulateFleetCommand.class);
+          TokenCommand.class);
 
   private static final String DNS_CACHE_TTL_S = "1";
 
@@ -83,7 +73,7 @@ public final class Tiller {
    * Creates the parser. A failed command prints its message, with a trace if TILLER_DEBUG is set.
    */
   public static CommandLine createCommandLine() {
-    return createCommandLine(SUBCOMMANDS);
+    return createCommandLine(listCommands());
   }
 
   /**
@@ -91,11 +81,19 @@ public final class Tiller {
    * Building the parsers of all commands would take a large part of a short command's time.
    */
   static CommandLine createCommandLine(String commandName) {
+    List<Class<?>> commands = listCommands();
     List<Class<?>> named =
-        SUBCOMMANDS.stream()
+        commands.stream()
             .filter(type -> type.getAnnotation(Command.class).name().equals(commandName))
             .toList();
-    return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named);
+    return createCommandLine(named.isEmpty() ? commands : named);
+  }
+
+  private static List<Class<?>> listCommands() {
+    List<Class<?>> commands = new ArrayList<>(SUBCOMMANDS);
+    ServiceLoader.load(CommandProvider.class)
+        .forEach(provider -> commands.addAll(provider.listCommands()));
+    return commands;
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {

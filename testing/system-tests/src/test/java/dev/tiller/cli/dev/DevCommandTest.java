@@ -1,0 +1,72 @@
+package dev.tiller.cli.dev;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.cli.SharedCluster;
+import dev.tiller.cli.Tiller;
+import dev.tiller.cli.dev.DevCommand.BrokerEntry;
+import dev.tiller.cli.dev.DevCommand.ClusterFile;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.verifier.Json;
+import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.verifier.cluster.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DevCommandTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir Path directory;
+  private final int port = Ports.reserveFreePair();
+
+  @Test
+  void leavesNoBrokerAfterSigkillAndReopensItsCluster() throws IOException {
+    String address = "127.0.0.1:" + port;
+    try (ChildProcess dev = startDev();
+        TillerClient client = TillerClient.builder(address).requestTimeout(TIMEOUT).build()) {
+      BrokerEntry broker = consumeClusterFile();
+      assertThat(broker.address()).isEqualTo(address);
+      assertThat(broker.httpUrl()).isEqualTo("http://127.0.0.1:" + (port + 1));
+      assertThat(broker.dataDir()).isEqualTo(directory.resolve("broker-0").toString());
+      assertThat(
+              ProcessHandle.of(broker.pid()).flatMap(ProcessHandle::parent).map(ProcessHandle::pid))
+          .contains(dev.getPid());
+      client.getAdminClient().createQueue("kept", QueueOptions.DEFAULT).join();
+
+      dev.kill();
+      await().atMost(TIMEOUT).until(() -> Ports.isFreePair(port));
+
+      try (ChildProcess restarted = startDev()) {
+        assertThat(consumeClusterFile().command()).isEqualTo(broker.command());
+        assertThat(client.getAdminClient().getQueue("kept").join().name()).isEqualTo("kept");
+        restarted.terminate().join();
+        assertThat(Ports.isFreePair(port)).isTrue();
+      }
+    }
+  }
+
+  private ChildProcess startDev() {
+    List<String> arguments =
+        List.of("dev", "--brokers=1", "--data-dir=" + directory, "--base-port=" + port);
+    return ChildProcess.start(
+        ChildProcess.buildJavaCommand(SharedCluster.JVM_FLAGS, Tiller.class.getName(), arguments),
+        Map.of(),
+        directory.resolve("dev.log"));
+  }
+
+  private BrokerEntry consumeClusterFile() throws IOException {
+    Path file = directory.resolve("cluster.json");
+    await().atMost(TIMEOUT).until(() -> Files.exists(file));
+    ClusterFile content = Json.MAPPER.readValue(file.toFile(), ClusterFile.class);
+    Files.delete(file);
+    return content.brokers().get(0);
+  }
+}

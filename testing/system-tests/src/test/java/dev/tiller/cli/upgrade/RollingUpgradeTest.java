@@ -1,0 +1,162 @@
+package dev.tiller.cli.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.cli.http.HttpCaller;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.verifier.cluster.Directories;
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Follows "Restart and upgrade" in docs/operations.md with real brokers of the previous release,
+ * under load from that release's client.
+ */
+class RollingUpgradeTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final String previousClassPath = buildPreviousRelease() + "/*";
+
+  @TempDir private Path directory;
+
+  @Test
+  void upgradeWithARollbackAndAKillLosesNothing() throws IOException, URISyntaxException {
+    Path stopFile = directory.resolve("stop");
+    Path loadLog = directory.resolve("load.log");
+    try (LocalCluster cluster =
+            LocalCluster.builder(3)
+                .configureBrokers(broker -> broker.setClassPath(previousClassPath))
+                .start();
+        TillerClient client = cluster.createClientBuilder().requestTimeout(TIMEOUT).build()) {
+      AdminClient admin = client.getAdminClient();
+      createQueuesInSeparateShards(admin);
+      try (ChildProcess load = startLoad(cluster, stopFile, loadLog)) {
+        upgradeBroker(cluster.getBroker(0));
+        assertThatThrownBy(admin.upgradeCluster()::join).hasMessageContaining("CONFLICT");
+        upgradeBroker(cluster.getBroker(1));
+        rollBackBroker(cluster.getBroker(0));
+        upgradeBroker(cluster.getBroker(2));
+        upgradeBroker(cluster.getBroker(0));
+        assertThat(readStatus(admin).featureLevel()).isEqualTo(3);
+
+        finalizeWithAKill(cluster, admin);
+
+        LocalBroker oldBroker = cluster.addBroker();
+        waitUntil(() -> oldBroker.readLogTail().contains("requires protocol version 4"));
+        assertThat(readStatus(admin).brokers()).hasSize(3);
+        Files.createFile(stopFile);
+        waitUntil(() -> !load.isAlive());
+        assertThat(load.getExitCode()).as(Files.readString(loadLog)).hasValue(0);
+        System.out.print(Files.readString(loadLog));
+      }
+      cluster.requireNoCrash();
+    }
+  }
+
+  private static String buildPreviousRelease() {
+    return ChildProcess.runUtility("../build-previous-release")
+        .lines()
+        .reduce((previous, next) -> next)
+        .orElseThrow();
+  }
+
+  private static void createQueuesInSeparateShards(AdminClient admin) {
+    for (String queue : UpgradeLoad.QUEUES) {
+      int queueId = admin.createQueue(queue, QueueOptions.DEFAULT).join().id();
+      long splitKey = RouteKeys.ofHash(queueId, 1 << 31);
+      waitUntil(
+          () -> {
+            ClusterStatus.Shard shard =
+                readStatus(admin).shards().stream()
+                    .filter(other -> other.startKey() <= splitKey && splitKey < other.endKey())
+                    .findAny()
+                    .orElseThrow();
+            if (shard.startKey() != splitKey) {
+              admin.splitShard(shard.shardId(), splitKey).join();
+            }
+            return shard.startKey() == splitKey;
+          });
+    }
+  }
+
+  private ChildProcess startLoad(LocalCluster cluster, Path stopFile, Path logFile)
+      throws URISyntaxException {
+    Path testClasses =
+        Path.of(UpgradeLoad.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    return ChildProcess.start(
+        ChildProcess.buildJavaCommand(
+            previousClassPath + File.pathSeparator + testClasses,
+            List.of("-Xmx256m"),
+            UpgradeLoad.class.getName(),
+            List.of(cluster.getBootstrap(), stopFile.toString())),
+        Map.of(),
+        logFile);
+  }
+
+  private static void upgradeBroker(LocalBroker broker) {
+    stopBroker(broker);
+    broker.setClassPath(ChildProcess.getClassPath()).start();
+    waitUntilProbePasses(broker, "/readyz");
+  }
+
+  private void rollBackBroker(LocalBroker broker) {
+    stopBroker(broker);
+    Directories.deleteRecursively(broker.getDataDirectory());
+    broker.setClassPath(previousClassPath).start();
+    waitUntilProbePasses(broker, "/readyz");
+  }
+
+  /** Kills the controller's leader once it has committed the first of the two steps. */
+  private static void finalizeWithAKill(LocalCluster cluster, AdminClient admin) {
+    cluster.getBrokers().forEach(broker -> waitUntilProbePasses(broker, "/safe-to-stop"));
+    waitUntil(
+        () -> readStatus(admin).brokers().stream().noneMatch(broker -> broker.release().isEmpty()));
+    CompletableFuture<Void> upgrade = admin.upgradeCluster();
+    waitUntil(() -> readStatus(admin).requiredProtocolVersion() == 4);
+    LocalBroker leader = cluster.getBroker(readStatus(admin).controllerLeaderId() - 1);
+    leader.getProcess().kill();
+    leader.start();
+
+    upgrade.join();
+
+    assertThat(readStatus(admin).featureLevel()).isEqualTo(4);
+    waitUntilProbePasses(leader, "/readyz");
+  }
+
+  private static void stopBroker(LocalBroker broker) {
+    waitUntilProbePasses(broker, "/safe-to-stop");
+    broker.getProcess().terminate().join();
+  }
+
+  private static ClusterStatus readStatus(AdminClient admin) {
+    return admin.getClusterStatus(true).join();
+  }
+
+  private static void waitUntilProbePasses(LocalBroker broker, String path) {
+    HttpCaller caller = HttpCaller.forBroker(broker);
+    waitUntil(() -> caller.get(path).status() == 200);
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(20)).ignoreExceptions().until(condition);
+  }
+}
