@@ -34,7 +34,7 @@ public final class RestoreSource {
                 Table.formatSize(progress.copiedBytes()),
                 Table.formatSize(progress.totalBytes()),
                 progress.backupId())
-        : "Formed cluster %s from backup %s, which has everything saved before %s."
+        : "Formed cluster %s from backup %s, taken at %s."
             .formatted(
                 progress.clusterId(),
                 progress.backupId(),

@@ -4,9 +4,11 @@ import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.rows.BufferMemory;
+import dev.tiller.replication.store.CutSnapshots;
 import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
@@ -25,6 +27,7 @@ final class HostContext {
   final ReplicationSettings settings;
   final OpenStorage storage;
   final ShardStore shardStore;
+  final CutSnapshots cutSnapshots;
   final BufferMemory memory;
   final DiskMonitor disk;
   final BackPressure backPressure;
@@ -63,6 +66,9 @@ final class HostContext {
             memory,
             () -> loops.stream().mapToLong(ReplicaLoop::getUnappliedBytes).sum(),
             settings.disk().reserveBytes());
+    cutSnapshots =
+        new CutSnapshots(
+            storage, environment.loops().get(0), () -> disk.getReserve() != DiskReserve.SUFFICIENT);
     backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
     directory = new ShardDirectory(environment.loops().size());
     snapshotThrottle = new SnapshotThrottle(settings.snapshots());

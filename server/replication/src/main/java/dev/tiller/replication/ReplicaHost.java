@@ -7,6 +7,7 @@ import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.store.StoredLocalRecords;
 import dev.tiller.shard.ShardService;
+import dev.tiller.shard.replica.CutSource;
 import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStaging;
@@ -55,6 +56,10 @@ public final class ReplicaHost implements AutoCloseable {
 
   public ReplicaStaging getReplicaStaging() {
     return new StagedReplicas(host);
+  }
+
+  public CutSource getCutSource() {
+    return host.cutSnapshots;
   }
 
   public WaitLog getWaitLog() {

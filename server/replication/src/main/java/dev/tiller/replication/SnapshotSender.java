@@ -91,7 +91,7 @@ final class SnapshotSender {
     } else if (source != null) {
       fillWindow();
     } else if (replica.rows.getRange().equals(range)) {
-      source = new SnapshotSource(replica);
+      source = createSource();
       advanceState(source);
     } else {
       close();
@@ -166,7 +166,11 @@ final class SnapshotSender {
       advanceState(source);
     } else if (Math.max(inflightChunks, delayedChunkCount) < windowChunks) {
       isReading = true;
-      source.readRows(windowChunks - inflightChunks, this::onChunksRead, this::close);
+      source.readRows(
+          windowChunks - inflightChunks,
+          this::onChunksRead,
+          this::close,
+          replica::onUnreadableRows);
     }
   }
 
@@ -217,5 +221,22 @@ final class SnapshotSender {
       unacknowledgedMessages.add(message);
       replica.shard.sendMessage(receiverId, message);
     }
+  }
+
+  private SnapshotSource createSource() {
+    ReplicaLoop loop = replica.shard.loop;
+    SnapshotSource.Limits limits =
+        new SnapshotSource.Limits(
+            host.settings.snapshots().chunkBytes(),
+            host.settings.maxBatchBytes(),
+            host.checkpoints::getMaxRetainedBytes);
+    return new SnapshotSource(
+        replica.rows,
+        replica.node,
+        replica.shard.log,
+        host.storage,
+        loop.eventLoop,
+        limits,
+        loop.random.nextLong());
   }
 }

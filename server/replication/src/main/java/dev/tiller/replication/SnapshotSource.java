@@ -1,13 +1,18 @@
 package dev.tiller.replication;
 
 import dev.tiller.raft.Entry;
+import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SnapshotChunk;
+import dev.tiller.replication.log.ShardLog;
+import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.SnapshotReader;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Produces the chunks of one snapshot transfer. A long transfer advances to newer states of the
@@ -19,9 +24,15 @@ final class SnapshotSource {
   /** The state advances once the WAL after it is one part in this many of what can be retained. */
   private static final int RETAINED_WAL_DIVISOR = 8;
 
-  private final Replica replica;
-  private final HostContext host;
+  /** The limits of a broker's transfers. {@code maxRetainedBytes} is that of its WAL. */
+  record Limits(int chunkBytes, int maxBatchBytes, LongSupplier maxRetainedBytes) {}
+
+  private final ReplicaRows rows;
+  private final RaftNode node;
+  private final ShardLog log;
+  private final OpenStorage storage;
   private final EventLoop eventLoop;
+  private final Limits limits;
   private final KeyRange range;
   private final SnapshotReader reader;
 
@@ -40,20 +51,28 @@ final class SnapshotSource {
   private long skippedBytes;
 
   /** The caller invokes {@link #advanceState} next, in the same task. */
-  SnapshotSource(Replica replica) {
-    this.replica = replica;
-    host = replica.shard.loop.host;
-    eventLoop = replica.shard.loop.eventLoop;
-    range = replica.rows.getRange();
-    reader =
-        new SnapshotReader(
-            range, host.settings.snapshots().chunkBytes(), replica.shard.loop.random.nextLong());
-    forwardedIndex = replica.node.getAppliedIndex();
+  SnapshotSource(
+      ReplicaRows rows,
+      RaftNode node,
+      ShardLog log,
+      OpenStorage storage,
+      EventLoop eventLoop,
+      Limits limits,
+      long hashSeed) {
+    this.rows = rows;
+    this.node = node;
+    this.log = log;
+    this.storage = storage;
+    this.eventLoop = eventLoop;
+    this.limits = limits;
+    range = rows.getRange();
+    reader = new SnapshotReader(range, limits.chunkBytes(), hashSeed);
+    forwardedIndex = node.getAppliedIndex();
   }
 
   /** Returns the lowest WAL position that the transfer or its receiver needs. */
   long getNeededPosition() {
-    return replica.shard.log.getPositions().getPositionAfter(forwardedIndex);
+    return log.getPositions().getPositionAfter(forwardedIndex);
   }
 
   /** Returns whether {@link #readRows} was called for the current state. */
@@ -63,24 +82,24 @@ final class SnapshotSource {
 
   /** Returns whether {@link #advanceState} is due. A split leaves the rest to the log. */
   boolean isStateOutdated() {
-    long neededBytes = host.storage.getWal().getAppendPosition() - getNeededPosition();
-    return neededBytes >= host.checkpoints.getMaxRetainedBytes() / RETAINED_WAL_DIVISOR
-        && replica.node.getAppliedIndex() > stateIndex
-        && replica.rows.getRange().equals(range);
+    long neededBytes = storage.getWal().getAppendPosition() - getNeededPosition();
+    return neededBytes >= limits.maxRetainedBytes().getAsLong() / RETAINED_WAL_DIVISOR
+        && node.getAppliedIndex() > stateIndex
+        && rows.getRange().equals(range);
   }
 
   /** Switches to the applied state, and then runs {@code onAdvanced}. */
   void advanceState(Runnable onAdvanced) {
-    ShardCheckpoint checkpoint = replica.rows.describeState();
+    ShardCheckpoint checkpoint = rows.describeState();
     stateIndex = checkpoint.getApplied().getIndex();
     hasReadRows = false;
-    replica.rows.writeCheckpoint();
+    rows.writeCheckpoint();
     Runnable open =
         () -> {
-          reader.replaceSnapshot(host.storage.getStore().openSnapshot(), checkpoint);
+          reader.replaceSnapshot(storage.getStore().openSnapshot(), checkpoint);
           eventLoop.execute(onAdvanced);
         };
-    host.storage.getWriter().submitTask(open);
+    storage.getWriter().submitTask(open);
   }
 
   /** Returns whether {@link #readChanges} must precede any other operation. */
@@ -90,14 +109,17 @@ final class SnapshotSource {
 
   /** An entry can be applied before it is durable, and only then can it be read. */
   boolean canReadChanges() {
-    return forwardedIndex < replica.node.getDurableIndex();
+    return forwardedIndex < node.getDurableIndex();
   }
 
   /** Reads the next rows, or runs {@code onExpired} if the store no longer shows their state. */
   void readRows(
-      long maxChunkCount, Consumer<List<SnapshotChunk.Builder>> callback, Runnable onExpired) {
+      long maxChunkCount,
+      Consumer<List<SnapshotChunk.Builder>> callback,
+      Runnable onExpired,
+      Consumer<CorruptionException> onDamage) {
     hasReadRows = true;
-    host.storage.submitRead(
+    storage.submitRead(
         () -> reader.readChunks(maxChunkCount),
         eventLoop,
         chunks -> {
@@ -108,15 +130,15 @@ final class SnapshotSource {
             callback.accept(chunks);
           }
         },
-        replica::onUnreadableRows);
+        onDamage);
   }
 
   /** Reads part of the pending changes, or runs {@code onReleased} if the WAL lacks them. */
   void readChanges(Consumer<List<SnapshotChunk.Builder>> callback, Runnable onReleased) {
-    replica.shard.log.readEntries(
+    log.readEntries(
         forwardedIndex + 1,
-        Math.min(stateIndex, replica.node.getDurableIndex()),
-        host.settings.maxBatchBytes(),
+        Math.min(stateIndex, node.getDurableIndex()),
+        limits.maxBatchBytes(),
         entries -> {
           if (entries.isEmpty()) {
             onReleased.run();
@@ -127,14 +149,14 @@ final class SnapshotSource {
   }
 
   void close() {
-    host.storage.submitTask(reader::close);
+    storage.submitTask(reader::close);
   }
 
   private void forwardEntries(List<Entry> entries, Consumer<List<SnapshotChunk.Builder>> callback) {
     forwardedIndex += entries.size();
     skippedBytes += entries.stream().mapToLong(Entry::getSizeBytes).sum();
-    long maxBufferedBytes = hasPendingChanges() ? host.settings.maxBatchBytes() : 0;
-    host.storage.submitRead(
+    long maxBufferedBytes = hasPendingChanges() ? limits.maxBatchBytes() : 0;
+    storage.submitRead(
         () -> reader.convertChanges(entries, maxBufferedBytes),
         eventLoop,
         chunks -> {

@@ -555,7 +555,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
               queryIfOpen(
                   () ->
                       readRange(
-                          database, snapshot, startKey, endKey, maxRows, maxBytes, true,
+                          database, snapshot, startKey, endKey, maxRows, maxBytes, false,
                           () -> {})));
     }
 
