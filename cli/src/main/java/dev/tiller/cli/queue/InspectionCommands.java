@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -72,13 +73,24 @@ final class InspectionCommands {
       description = "Print messages without leasing them, key by key. Delayed ones are left out.",
       footer = "  tiller queue peek dispatch --key container-17")
   static final class PeekCommand extends SingleQueueCommand {
-    @Option(
-        names = {"-k", "--key"},
-        preprocessor = AttachedValueParser.class,
-        converter = AttachedValueParser.class,
-        paramLabel = "KEY",
-        description = "Only this key's messages.")
-    private @Nullable String key;
+    /** The mutually exclusive filters. */
+    static final class Filter {
+      @Option(
+          names = {"-k", "--key"},
+          preprocessor = AttachedValueParser.class,
+          converter = AttachedValueParser.class,
+          paramLabel = "KEY",
+          description = "Only this key's messages.")
+      private @Nullable String key;
+
+      @Option(
+          names = "--message",
+          paramLabel = "ID",
+          description = "Only this message, from 'tiller queue keys --stuck'. It may be unkeyed.")
+      private @Nullable String messageId;
+    }
+
+    @ArgGroup private Filter filter = new Filter();
 
     @Option(
         names = {"-n", "--max"},
@@ -90,8 +102,7 @@ final class InspectionCommands {
     protected void runCommand(TillerClient client) {
       Table table = new Table().addRow("MESSAGE", "STORED", "KEY", "HEADERS", "BODY");
       List<ObjectNode> objects = new ArrayList<>();
-      for (StoredMessage message :
-          client.getAdminClient().getMessageAdmin().peekMessages(queue, key, maxCount).join()) {
+      for (StoredMessage message : readMessages(client.getAdminClient().getMessageAdmin())) {
         table.addRow(
             message.messageId(),
             message.storedAt(),
@@ -101,6 +112,12 @@ final class InspectionCommands {
         objects.add(JsonOutput.toJson(message));
       }
       printResult(Map.of("messages", objects), table);
+    }
+
+    private List<StoredMessage> readMessages(MessageAdmin admin) {
+      return filter.messageId == null
+          ? admin.peekMessages(queue, filter.key, maxCount).join()
+          : List.of(admin.peekStuckMessage(queue, filter.messageId).join());
     }
   }
 

@@ -85,6 +85,12 @@ public interface MessageAdmin {
   CompletableFuture<List<KeyInfo>> findStuckKeys(
       String queue, Predicate<KeyInfo> filter, int maxCount);
 
+  /**
+   * Reads the first message of a stuck key by its {@link KeyInfo#headMessageId}, also if it is
+   * unkeyed. For any other message, it fails with {@code NOT_FOUND}.
+   */
+  CompletableFuture<StoredMessage> peekStuckMessage(String queue, String messageId);
+
   /** Explains what a key is waiting for. */
   CompletableFuture<KeyInfo> describeKey(String queue, String key);
 

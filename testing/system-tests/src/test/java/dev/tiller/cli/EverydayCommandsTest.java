@@ -320,6 +320,8 @@ class EverydayCommandsTest {
       assertThat(messageIds).hasSize(1);
       String unlistedId = messageIds.iterator().next();
 
+      assertThat(runJson("queue peek stuck --message " + unlistedId).findValuesAsText("message_id"))
+          .containsExactly(unlistedId);
       runJson("queue retry stuck --message " + unlistedId);
 
       assertThat(runJson("receive stuck").get("message_id").asText()).isEqualTo(unlistedId);

@@ -165,6 +165,13 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   }
 
   @Override
+  public CompletableFuture<StoredMessage> peekStuckMessage(String queue, String messageId) {
+    return startOnQueue(
+        queue,
+        (operation, queueId) -> new StuckMessageReader(operation, messageId).readMessage(queueId));
+  }
+
+  @Override
   public CompletableFuture<KeyInfo> describeKey(String queue, String key) {
     return ClientCall.catchRefusal(
         () -> {

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdminApi {
   private static final int DEFAULT_LIMIT = 100;
   private static final long WORKER_BYTES = 384;
+
+  /** Below the 10 s within which a request ends. */
+  private static final long SEARCH_TIMEOUT_MS = 9000;
 
   private AdminApi() {}
 
@@ -40,7 +45,13 @@ public final class AdminApi {
     api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
     api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue, "id", "ticket");
     api.addRoute(
-        GET, "/v1/queues/:queue/messages", AdminApi::peekMessages, "key", "after", "limit");
+        GET,
+        "/v1/queues/:queue/messages",
+        AdminApi::peekMessages,
+        "key",
+        "message_id",
+        "after",
+        "limit");
     api.addRoute(
         GET, "/v1/queues/:queue/keys", AdminApi::listKeys, "stuck", "key", "after", "limit");
     api.addRoute(GET, "/v1/queues/:queue/states", AdminApi::listStates, "after", "limit");
@@ -140,6 +151,10 @@ public final class AdminApi {
   }
 
   private static CompletableFuture<?> peekMessages(ApiRequest request) {
+    String messageId = request.findQueryParameter("message_id");
+    if (messageId != null) {
+      return peekStuckMessage(request, messageId);
+    }
     return request
         .cancelOnDisconnect(
             request
@@ -156,6 +171,27 @@ public final class AdminApi {
                     "messages",
                     page.items().stream().map(JsonOutput::toJson).toList(),
                     page.nextCursor()));
+  }
+
+  private static CompletableFuture<?> peekStuckMessage(ApiRequest request, String messageId) {
+    if (request.findQueryParameter("key") != null || request.findQueryParameter("after") != null) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST, "message_id cannot be combined with key or after");
+    }
+    return request
+        .cancelOnDisconnect(
+            request.getMessageAdmin().peekStuckMessage(getQueue(request), messageId))
+        .orTimeout(SEARCH_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof TimeoutException
+                        ? new TillerException(
+                            ErrorCode.UNAVAILABLE,
+                            "the search of the stuck keys took over " + SEARCH_TIMEOUT_MS + " ms")
+                        : failure))
+        .thenApply(
+            message -> formatList(request, "messages", List.of(JsonOutput.toJson(message)), null));
   }
 
   /** The {@code key} parameter also reaches the keys "." and "..", which a path cannot hold. */

@@ -45,9 +45,12 @@ function createIdleSection(queue) {
   const section = {};
   const path = formatQueuePath(queue);
   const progress = createElement("p", { role: "status" });
-  const alert = createAlert();
+  // A reload ends an action, so its notice is stored for as long as it runs.
+  const noticeKey = `tiller-interruption:${queue}`;
+  const alert = createAlert(sessionStorage.getItem(noticeKey) ?? "");
+  sessionStorage.removeItem(noticeKey);
 
-  async function runAction({ formatQuestion, countLabel, runSteps }) {
+  async function runAction({ label, formatQuestion, countLabel, runSteps }) {
     const description = await callApi("GET", path);
     if (!confirm(formatQuestion(description))) {
       return;
@@ -55,6 +58,10 @@ function createIdleSection(queue) {
     sectionsByQueue.set(queue, section);
     let totalCount = 0;
     let isExact = true;
+    let hasFailed = false;
+    const requestConfirmation = (event) => event.preventDefault();
+    addEventListener("beforeunload", requestConfirmation);
+    sessionStorage.setItem(noticeKey, `"${label}" was interrupted by a reload, and may be incomplete. Start it again.`);
     progress.textContent = "Running. Keep this tab open.";
     try {
       for await (const count of runSteps(path, description, () => (isExact = false))) {
@@ -63,12 +70,14 @@ function createIdleSection(queue) {
       }
     } catch (error) {
       totalCount += error.problem?.message_count ?? error.problem?.key_count ?? 0;
-      // Even a refusal may be a proxy's, or answer only the browser's second copy of the request.
-      isExact &&= error.isCountExact === true;
+      isExact &&= error.hadNoEffect === true;
+      hasFailed = true;
       throw error;
     } finally {
+      removeEventListener("beforeunload", requestConfirmation);
+      sessionStorage.removeItem(noticeKey);
       progress.textContent = isExact
-        ? `${countLabel}: ${formatNumber(totalCount)}.`
+        ? `${hasFailed && totalCount === 0 ? "Nothing changed. " : ""}${countLabel}: ${formatNumber(totalCount)}.`
         : `The exact count is unknown. ${countLabel}: at least ${formatNumber(totalCount)}.`;
       section.repairs.dispatchEvent(new Event("change"));
     }
@@ -82,6 +91,7 @@ function createIdleSection(queue) {
         async onclick() {
           buttons.forEach((button) => button.toggleAttribute("disabled", true));
           alert.textContent = "";
+          progress.textContent = "";
           alert.textContent = await runAction(action).then(
             () => "",
             (error) => error.message,
@@ -112,7 +122,9 @@ async function* retryParkedKeys(path, queue, onCountLost) {
 /** Continues past keys that cannot be moved, and reports them at the end. */
 async function* redriveMessages(path) {
   // A redrive that has a cursor before its first move can repeat any request.
-  let reply = await callApi("POST", `${path}/redrive`, {}, { max_messages: 0 });
+  let reply = await callApi("POST", `${path}/redrive`, {}, { max_messages: 0 }).catch((error) => {
+    throw Object.assign(error, { hadNoEffect: true });
+  });
   let skippedCount = 0;
   let firstError;
   do {
@@ -124,7 +136,7 @@ async function* redriveMessages(path) {
   if (skippedCount || firstError) {
     const reason = firstError ? `${firstError.code}: ${firstError.detail}` : "Their keys were leased.";
     throw Object.assign(new Error(`Messages skipped: ${formatNumber(skippedCount)}. ${reason}`), {
-      isCountExact: true,
+      hadNoEffect: true,
     });
   }
 }

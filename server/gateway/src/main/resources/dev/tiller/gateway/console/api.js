@@ -5,12 +5,21 @@ const TOKEN_STORAGE_KEY = "tiller-token";
 /** Above the 10 s within which a running broker answers. */
 const REQUEST_TIMEOUT_MS = 12_000;
 
+/** Every copy of a request gets these. Another refusal may be a proxy's, or answer only the browser's second copy. */
+const PERMANENT_CODES = ["INVALID_REQUEST", "PERMISSION_DENIED"];
+
 export const getToken = () => sessionStorage.getItem(TOKEN_STORAGE_KEY);
-export const setToken = (token) => sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 export const isWellFormedToken = (token) => /^[!-~]+$/.test(token ?? "");
 export const formatQueuePath = (queue) => `queues/${encodeURIComponent(queue)}`;
 
-/** Returns the reply, or throws an Error that has the `problem` and its `code`. */
+/** Reloads the console, so that no action or result of the previous user remains. */
+export function switchToken(token) {
+  sessionStorage.clear();
+  sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  location.reload();
+}
+
+/** Returns the reply, or throws an Error that has the `problem`, its `code` and `hadNoEffect`. */
 export async function callApi(method, path, query = {}, body = undefined) {
   const token = getToken();
   const deadlineMs = Date.now() + REQUEST_TIMEOUT_MS;
@@ -29,7 +38,11 @@ export async function callApi(method, path, query = {}, body = undefined) {
     dispatchEvent(new Event("unauthenticated"));
   }
   if (!response.ok) {
-    throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), { code: reply.code, problem: reply });
+    throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), {
+      code: reply.code,
+      problem: reply,
+      hadNoEffect: PERMANENT_CODES.includes(reply.code),
+    });
   }
   return reply;
 }
@@ -48,7 +61,8 @@ export async function callApiWithTicket(method, path, query, onTicketRefused) {
       return await callApi(method, path, { ...query, ticket });
     } catch (error) {
       if (!error.problem?.ticket) {
-        throw error;
+        // No copy of a request with the empty ticket has an effect.
+        throw Object.assign(error, { hadNoEffect: !ticket });
       }
       if (ticket) {
         onTicketRefused();

@@ -11,17 +11,33 @@ export function createElement(tag, properties, ...children) {
  * with it a text selection, the keyboard focus or a click in progress.
  */
 export function updateChildren(parent, nodes) {
+  const focusedElement = document.activeElement;
+  mergeChildren(parent, nodes);
+  // An element loses the focus when its row moves. One that was removed ignores the call.
+  if (document.activeElement !== focusedElement) {
+    focusedElement.focus({ preventScroll: true });
+  }
+}
+
+/** Pairs table rows by their `data-identity`, so that no control passes to another item, and other nodes by index. */
+function mergeChildren(parent, nodes) {
+  const getIdentity = (node, index) => node.dataset?.identity ?? index;
   const children = [...parent.childNodes];
-  children.slice(nodes.length).forEach((child) => child.remove());
-  nodes.forEach((node, index) => {
-    const child = children[index];
-    if (!child) {
-      parent.append(node);
-    } else if (child.cloneNode().isEqualNode(node.cloneNode())) {
-      child.onclick = node.onclick;
-      updateChildren(child, [...node.childNodes]);
-    } else {
-      child.replaceWith(node);
+  const childrenByIdentity = new Map(children.map((child, index) => [getIdentity(child, index), child]));
+  const mergedNodes = nodes.map((node, index) => {
+    const child = childrenByIdentity.get(getIdentity(node, index));
+    childrenByIdentity.delete(getIdentity(node, index));
+    if (!child?.cloneNode().isEqualNode(node.cloneNode())) {
+      return node;
+    }
+    child.onclick = node.onclick;
+    mergeChildren(child, [...node.childNodes]);
+    return child;
+  });
+  children.filter((child) => !mergedNodes.includes(child)).forEach((child) => child.remove());
+  mergedNodes.forEach((node, index) => {
+    if (parent.childNodes[index] !== node) {
+      parent.insertBefore(node, parent.childNodes[index] ?? null);
     }
   });
 }
@@ -43,19 +59,21 @@ export function createFigures(valueByLabel) {
   return createElement("dl", {}, ...figures);
 }
 
-/** `columns` maps each heading to a function from an item to the content of its cell. */
-export function createTable(items, emptyText, columns) {
+/**
+ * `columns` maps each heading to a function from an item to the content of its cell. `getIdentity` is for items that
+ * the text of the first cell does not identify.
+ */
+export function createTable(items, emptyText, columns, getIdentity = undefined) {
   if (items.length === 0) {
     return createNote(emptyText);
   }
   const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
-  const rows = items.map((item) =>
-    createElement(
-      "tr",
-      {},
-      ...Object.entries(columns).map(([heading, renderCell]) => createCell(heading, renderCell(item))),
-    ),
-  );
+  const rows = items.map((item) => {
+    const cells = Object.entries(columns).map(([heading, renderCell]) => createCell(heading, renderCell(item)));
+    const row = createElement("tr", {}, ...cells);
+    row.dataset.identity = getIdentity?.(item) ?? cells[0].textContent;
+    return row;
+  });
   return createElement(
     "table",
     { className: "data" },

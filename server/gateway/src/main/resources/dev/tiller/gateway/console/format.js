@@ -1,6 +1,7 @@
 const DURATION_UNITS = { d: 86_400_000, h: 3_600_000, min: 60_000, s: 1000, ms: 1 };
 const SIZE_UNITS = { TiB: 2 ** 40, GiB: 2 ** 30, MiB: 2 ** 20, KiB: 2 ** 10, B: 1 };
 const SHORT_ESCAPES = { "\n": "\n", "\r": "\\r", "\t": "\\t", "\\": "\\\\" };
+const CHARACTERS_BY_LETTER = { n: "\n", r: "\r", t: "\t", "\\": "\\" };
 
 export const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: 1 });
 export const formatDuration = (milliseconds) => formatQuantity(milliseconds, DURATION_UNITS);
@@ -16,6 +17,15 @@ export function escapeText(text) {
 export function escapeLine(text) {
   return escapeText(text).replace(/[^\S ]|(?<!\S) | (?!\S)/gu, (space) =>
     space === "\n" ? "\\n" : escapeCharacter(space),
+  );
+}
+
+/** Reverses `escapeLine`. A backslash that starts no escape stays. */
+export function unescapeLine(text) {
+  return text.replace(
+    /\\(?:([nrt\\])|x([\da-f]{2})|u\{((?:10|[\da-f])?[\da-f]{1,4})\})/g,
+    (escape, letter, byteHex, codePointHex) =>
+      letter ? CHARACTERS_BY_LETTER[letter] : String.fromCodePoint(parseInt(byteHex ?? codePointHex, 16)),
   );
 }
 

@@ -10,7 +10,7 @@ import {
   createTable,
   createToolbar,
 } from "./dom.js";
-import { escapeLine, escapeText, formatDuration, formatEnum, formatNumber } from "./format.js";
+import { escapeLine, escapeText, formatDuration, formatEnum, formatNumber, unescapeLine } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager, getPageState, setPageState } from "./pager.js";
 
@@ -23,12 +23,10 @@ export function createKeysSection(queue, selectedKey, repairs) {
   const repairAlert = createAlert();
   const keyInput = createElement("input", {
     type: "search",
-    value: selectedKey,
-    placeholder: "Exact key",
+    value: escapeLine(selectedKey),
+    placeholder: "Key, as it is shown",
     ariaLabel: "Key",
   });
-  // An input drops the line breaks of its value.
-  const initialText = keyInput.value;
   const pager = new Pager("keys", () => view.reloadContent());
   const stuckCheckbox = createElement("input", {
     type: "checkbox",
@@ -45,16 +43,21 @@ export function createKeysSection(queue, selectedKey, repairs) {
     const page = await callApi("GET", path, selectedKey ? { key: selectedKey } : { stuck, after, limit: KEY_LIMIT });
     const emptyText = stuck ? "No key is parked or failing." : "No key has a message that is due.";
     return [
-      createTable(page.keys, after ? "No more keys." : emptyText, {
-        Key: ({ key }) => (key === null ? "(unkeyed)" : createLink(escapeLine(key), { page: "queue", queue, key })),
-        Status: ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
-        Reason: explainStatus,
-        Messages: (key) => formatNumber(key.message_count),
-        Age: (key) => formatDuration(key.head_age_ms),
-        "Failed attempts": (key) => key.failed_attempts,
-        "Last error": (key) => createElement("pre", {}, escapeText(key.last_error)),
-        Actions: (key) => (key.failed_attempts > 0 && key.status !== "LEASED" ? renderActions(key, repairHead) : ""),
-      }),
+      createTable(
+        page.keys,
+        after ? "No more keys." : emptyText,
+        {
+          Key: (key) => renderKey(queue, key),
+          Status: ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
+          Reason: explainStatus,
+          Messages: (key) => formatNumber(key.message_count),
+          Age: (key) => formatDuration(key.head_age_ms),
+          "Failed attempts": (key) => key.failed_attempts,
+          "Last error": (key) => createElement("pre", {}, escapeText(key.last_error)),
+          Actions: (key) => (key.failed_attempts > 0 && key.status !== "LEASED" ? renderActions(key, repairHead) : ""),
+        },
+        (key) => (key.key === null ? `message ${key.head_message_id}` : `key ${key.key}`),
+      ),
       pager.renderControls(page),
     ];
   });
@@ -70,10 +73,20 @@ export function createKeysSection(queue, selectedKey, repairs) {
     }
   }
 
-  function onsubmit(event) {
+  /** The text is a displayed key, with escapes. An application's key such as C:\temp is found too. */
+  async function resolveKey(text) {
+    const hasMessages = (key) =>
+      callApi("GET", path, { key }).then(
+        (page) => page.keys[0].status !== "EMPTY",
+        () => false,
+      );
+    const key = unescapeLine(text);
+    return key !== text && !(await hasMessages(key)) && (await hasMessages(text)) ? text : key;
+  }
+
+  async function onsubmit(event) {
     event.preventDefault();
-    const key = keyInput.value === initialText ? selectedKey : keyInput.value;
-    location.hash = new URLSearchParams({ page: "queue", queue, key });
+    location.hash = new URLSearchParams({ page: "queue", queue, key: await resolveKey(keyInput.value) });
   }
 
   return createSection(
@@ -90,6 +103,13 @@ export function createKeysSection(queue, selectedKey, repairs) {
     repairAlert,
     view.element,
   );
+}
+
+function renderKey(queue, { key, failed_attempts: failedAttempts, head_message_id: message }) {
+  if (key !== null) {
+    return createLink(escapeLine(key), { page: "queue", queue, key });
+  }
+  return failedAttempts > 0 ? createLink(`(unkeyed) ${message}`, { page: "queue", queue, message }) : "(unkeyed)";
 }
 
 function renderActions(key, repairHead) {

@@ -1,6 +1,6 @@
 // Shows the page that the URL fragment names, or the token form.
 
-import { getToken, isWellFormedToken, setToken } from "./api.js";
+import { getToken, isWellFormedToken, switchToken } from "./api.js";
 import { createClusterPage } from "./cluster-page.js";
 import { createAlert, createElement, createNote, createSection } from "./dom.js";
 import { createQueuePage } from "./queue-page.js";
@@ -32,8 +32,7 @@ function showTokenForm() {
     // Chat programs and documents add quotes and invisible characters, which no token has.
     const token = input.value.replace(/\p{Cf}|\p{Quotation_Mark}/gu, "").trim();
     if (isWellFormedToken(token)) {
-      setToken(token);
-      showPage();
+      switchToken(token);
     } else {
       alert.textContent = "A token has only ASCII characters and no spaces. Copy it again.";
       input.value = "";
@@ -50,10 +49,7 @@ function showTokenForm() {
   input.focus();
 }
 
-signOutButton.onclick = () => {
-  setToken("");
-  showPage();
-};
+signOutButton.onclick = () => switchToken("");
 addEventListener("hashchange", showPage);
 addEventListener("unauthenticated", showTokenForm);
 showPage();

@@ -1,7 +1,7 @@
 // Shows a queue's messages without leasing them.
 
 import { callApi, formatQueuePath } from "./api.js";
-import { createElement, createNote, createSection, createTable, createToolbar } from "./dom.js";
+import { createElement, createLink, createNote, createSection, createTable, createToolbar } from "./dom.js";
 import { escapeLine, formatBody } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager, getPageState, setPageState } from "./pager.js";
@@ -12,8 +12,14 @@ const PREVIEW_LENGTH = 2000;
 /** A page may have megabytes. */
 const REFRESH_INTERVAL_MS = 5000;
 
-/** Shows the messages of `key`, or of all keys if it is empty. `repairs` has a "change" event after each repair. */
-export function createMessagesSection(queue, key, repairs) {
+/** Each load of one message searches the queue's stuck keys. */
+const SELECTION_INTERVAL_MS = 30_000;
+
+/**
+ * Shows the stuck message `messageId`, or else the messages of `key`, or of all keys if both are empty. `repairs` has
+ * a "change" event after each repair.
+ */
+export function createMessagesSection(queue, { key, messageId }, repairs) {
   const output = createElement("div", {});
   const expandedIds = new Set();
   let view;
@@ -23,11 +29,8 @@ export function createMessagesSection(queue, key, repairs) {
 
   async function loadMessages() {
     const after = pager.getCursor();
-    const page = await callApi("GET", `${formatQueuePath(queue)}/messages`, {
-      ...(key && { key }),
-      after,
-      limit: PAGE_SIZE,
-    });
+    const query = messageId ? { message_id: messageId } : { ...(key && { key }), after, limit: PAGE_SIZE };
+    const page = await callApi("GET", `${formatQueuePath(queue)}/messages`, query);
     return [
       createTable(page.messages, after ? "No more messages." : "No messages.", {
         "Message ID": (message) => message.message_id,
@@ -66,18 +69,20 @@ export function createMessagesSection(queue, key, repairs) {
 
   function showMessages() {
     setPageState("peeking", true);
-    view = new LiveView(loadMessages, { intervalMs: REFRESH_INTERVAL_MS });
+    view = new LiveView(loadMessages, { intervalMs: messageId ? SELECTION_INTERVAL_MS : REFRESH_INTERVAL_MS });
     output.replaceChildren(view.element);
   }
 
-  if (key || getPageState("peeking")) {
+  if (key || messageId || getPageState("peeking")) {
     showMessages();
   }
   return createSection(
     "Messages",
     createToolbar(
       createElement("button", { onclick: () => (view ? reloadMessages() : showMessages()) }, "Peek"),
-      createNote(`Reads the messages${key ? " of this key" : ""} without leasing them.`),
+      messageId
+        ? createLink("All messages", { page: "queue", queue })
+        : createNote(`Reads the messages${key ? " of this key" : ""} without leasing them.`),
     ),
     output,
   );

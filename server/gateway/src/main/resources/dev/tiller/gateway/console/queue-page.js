@@ -14,6 +14,7 @@ const WORKERS_INTERVAL_MS = 5000;
 export function createQueuePage(route) {
   const name = route.get("queue");
   const key = route.get("key") ?? "";
+  const messageId = route.get("message") ?? "";
   const chart = new TimeChart(["Stored", "Committed", "Failed attempts"]);
   const repairs = new EventTarget();
   const tracker = new RateTracker();
@@ -39,13 +40,16 @@ export function createQueuePage(route) {
       },
     },
   );
+  const contentSections = [
+    createKeysSection(name, key, repairs),
+    createMessagesSection(name, { key, messageId }, repairs),
+  ];
   return [
     createElement("h1", {}, name),
     createSection("Counts", countsView.element),
     createSection("Messages per second", chart.element),
     createActionsSection(name, repairs),
-    createKeysSection(name, key, repairs),
-    createMessagesSection(name, key, repairs),
+    ...(messageId ? contentSections.reverse() : contentSections),
     createSection("Settings", settings),
     createWorkersSection(name),
   ];

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
+import org.jspecify.annotations.Nullable;
 import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.OutputType;
@@ -119,9 +120,9 @@ final class Browser implements AutoCloseable {
         "getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector);
   }
 
-  /** Runs {@code script} in the page. */
-  void runScript(String script) {
-    driver.executeScript(script);
+  /** Runs {@code script} in the page, and returns its result. */
+  @Nullable Object runScript(String script) {
+    return driver.executeScript(script);
   }
 
   Object readSelection() {

@@ -1,22 +1,31 @@
 package dev.tiller.cli.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.cli.SharedCluster;
+import dev.tiller.client.Delivery;
 import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.KeyInfo;
+import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -43,15 +52,14 @@ class ConsoleReportTest {
 
   @BeforeEach
   void openQueuePage() {
-    client.getAdminClient().createQueue(queue, QueueOptions.DEFAULT).join();
+    client.getAdminClient().createQueue(queue, QueueOptions.DEFAULT.withMaxAttempts(1)).join();
     browser.openUrl(url + "/#page=queue&queue=" + queue);
     browser.reloadPage();
   }
 
   @Test
   void interruptedActionReportsALowerBound() {
-    replaceResponses(
-        "/purge",
+    replaceGuardedPurgeResponses(
         "Response.json({code: 'OUTCOME_UNKNOWN', detail: '', message_count: 17}, {status: 503})");
     replaceResponses("/retry", "Promise.reject(new Error('reset'))");
 
@@ -63,8 +71,8 @@ class ConsoleReportTest {
 
   @Test
   void timeoutWhileAReplyIsReadReportsALowerBound() {
-    replaceResponses(
-        "/purge", "({ok: true, json: () => Promise.reject(new DOMException('', 'TimeoutError'))})");
+    replaceGuardedPurgeResponses(
+        "({ok: true, json: () => Promise.reject(new DOMException('', 'TimeoutError'))})");
 
     confirmAction("Purge");
     browser.waitForText("Messages purged: at least 0.");
@@ -74,10 +82,117 @@ class ConsoleReportTest {
   @ParameterizedTest
   @ValueSource(strings = {"{code: 502}", "{code: 'UNAVAILABLE', detail: ''}"})
   void refusalReportsALowerBound(String body) {
-    replaceResponses("/purge", "Response.json(" + body + ", {status: 503})");
+    replaceGuardedPurgeResponses("Response.json(" + body + ", {status: 503})");
 
     confirmAction("Purge");
     browser.waitForText("Messages purged: at least 0.");
+  }
+
+  @Test
+  void refusalBeforeAnyEffectSaysThatNothingChanged() {
+    client
+        .getAdminClient()
+        .putQueue(queue, QueueOptions.DEFAULT.withDeletionProtection(true))
+        .join();
+    replaceResponses(
+        "/retry", "Response.json({code: 'PERMISSION_DENIED', detail: ''}, {status: 403})");
+    replaceResponses("/redrive", "Promise.reject(new Error('reset'))");
+
+    confirmAction("Purge");
+    browser.waitForText("Nothing changed. Messages purged: 0.", "CONFLICT");
+    confirmAction("Retry all parked keys");
+    browser.waitForText("Nothing changed. Keys retried: 0.");
+    confirmAction("Redrive dead letters");
+    browser.waitForText("Nothing changed. Messages moved: 0.");
+  }
+
+  @Test
+  void reloadReportsTheActionThatItInterrupted() {
+    replaceResponses("/purge", "new Promise(() => {})");
+    confirmAction("Purge");
+    browser.waitForText("Running");
+
+    browser.reloadPage();
+
+    browser.waitForText("\"Purge\" was interrupted by a reload");
+  }
+
+  @Test
+  void resultOfAnActionEndsWithItsUsersSession() {
+    confirmAction("Purge");
+    browser.waitForText("Messages purged: 0.");
+
+    browser.runScript("document.getElementById('sign-out').click()");
+
+    browser.waitForAbsence("Messages purged");
+  }
+
+  @Test
+  void focusFollowsItsKeyAndEndsWithIt() {
+    List.of("a", "b", "c").forEach(key -> parkMessage(key, ""));
+    MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+    List<KeyInfo> keys = admin.listKeys(queue, true, 3).join();
+    browser.waitForPattern("(?s)(Discard.*){3}");
+    browser.runScript("document.querySelectorAll('tbody button.error')[1].focus()");
+    String script = "return document.activeElement.closest('tr')?.cells[0].textContent";
+
+    admin.discardHead(keys.get(0).headReference()).join();
+    await().until(() -> browser.countElements("tbody button.error") == 2);
+    assertThat(browser.runScript(script)).isEqualTo(keys.get(1).key());
+
+    admin.discardHead(keys.get(1).headReference()).join();
+    await().until(() -> browser.countElements("tbody button.error") == 1);
+    assertThat(browser.runScript(script)).isNull();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listKeysAndTexts")
+  void displayedKeyCanBeLookedUp(String key, String text) {
+    parkMessage(key, "its body");
+
+    browser.typeText("Key", text + "\n");
+
+    browser.waitForText("All keys", "Parked", "its body");
+  }
+
+  static Stream<Arguments> listKeysAndTexts() {
+    return Stream.of(
+        Arguments.of("order\t1", "order\\t1"),
+        Arguments.of("a\\n\n" + Character.toString(0xe0041) + " ", "a\\\\n\\n\\u{e0041}\\x20"),
+        Arguments.of("C:\\temp", "C:\\temp"));
+  }
+
+  @Test
+  void parkedMessageWithoutAKeyShowsItsBody() {
+    parkMessage(null, "another body");
+    String messageId = parkMessage(null, "selected body");
+
+    browser.clickElement("(unkeyed) " + messageId);
+
+    browser.waitForText("selected body");
+    assertThat(browser.readText()).doesNotContain("another body");
+  }
+
+  @Test
+  void repairButtonsAreVisibleAtEveryWidth() {
+    parkMessage("k".repeat(40), "");
+    browser.waitForText("Discard");
+    try {
+      for (int widthPx : List.of(390, 701, 850, 1000)) {
+        browser.setViewportWidth(widthPx);
+        assertThat(
+                browser.runScript(
+                    """
+                    return [...document.querySelectorAll('tbody button')].map((button) => {
+                      const { right, top, height } = button.getBoundingClientRect();
+                      return document.elementFromPoint(right - 2, top + height / 2) === button;
+                    })"""))
+            .as("at %d px", widthPx)
+            .isEqualTo(List.of(true, true));
+      }
+    } finally {
+      browser.restoreViewport();
+    }
   }
 
   @Test
@@ -104,7 +219,7 @@ class ConsoleReportTest {
         window.requestCount = 0;
         Date.now = () => getTime() + Math.min(requestCount, 1) * 3_600_000;
         """);
-    replaceResponses("/purge", "Response.json({message_count: 5, complete: ++requestCount > 1})");
+    replaceGuardedPurgeResponses("Response.json({message_count: 5, complete: ++requestCount > 1})");
 
     confirmAction("Purge");
     browser.waitForText("Messages purged: at least 0.");
@@ -113,7 +228,6 @@ class ConsoleReportTest {
   /** Chromium resends a request whose reused connection closes before the response. */
   @Test
   void resentRequestReportsALowerBound() {
-    client.getAdminClient().putQueue(queue, QueueOptions.DEFAULT.withMaxAttempts(1)).join();
     client.openProducer().send(queue, "k", new byte[0]).join();
     ReceiveOptions options =
         ReceiveOptions.DEFAULT
@@ -250,6 +364,23 @@ class ConsoleReportTest {
         const original = window.fetch;
         window.fetch = async (url, options) => url.includes('%s') ? %s : original(url, options);"""
             .formatted(urlPart, expression));
+  }
+
+  /** The request with the empty ticket, which can have no effect, reaches the broker. */
+  private static void replaceGuardedPurgeResponses(String expression) {
+    replaceResponses("/purge", "url.endsWith('ticket=') ? original(url, options) : " + expression);
+  }
+
+  private String parkMessage(@Nullable String key, String body) {
+    client.openProducer().send(queue, key, body.getBytes(UTF_8)).join();
+    Delivery delivery =
+        client
+            .getLowLevelClient()
+            .receive(queue, ReceiveOptions.DEFAULT.withWaitTime(Duration.ofMinutes(1)))
+            .join()
+            .get(0);
+    client.getLowLevelClient().nack(delivery.lease(), null, "no truck ".repeat(20)).join();
+    return delivery.messageId();
   }
 
   private static void confirmAction(String label) {

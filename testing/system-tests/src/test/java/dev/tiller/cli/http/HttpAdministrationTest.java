@@ -15,6 +15,21 @@ import org.junit.jupiter.api.Test;
 
 class HttpAdministrationTest extends HttpFixture {
   @Test
+  void selectsAStuckMessageByItsId() {
+    for (String fields : List.of("'body':'a'", "'body':'b'", "'key':'k','body':'c'")) {
+      sendMessage(fields);
+      JsonNode delivery = receiveMessage();
+      String path = queuePath + "/messages?message_id=" + delivery.get("message_id").asText();
+      http.get(path).expectProblem(404, "NOT_FOUND");
+      postLease(delivery, "nack", "{'action':'park'}").expectSuccess();
+
+      assertThat(http.get(path).expectSuccess().findValues("body"))
+          .containsExactly(delivery.get("body"));
+      http.get(path + "&key=k").expectProblem(400, "INVALID_REQUEST");
+    }
+  }
+
+  @Test
   void updatesListsPurgesAndDeletesQueue() {
     http.sendGuarded("PUT", queuePath, "{'lease_ms':100}").expectSuccess();
     assertThat(
