@@ -307,10 +307,16 @@ final class QueueShard implements KeyListener {
   }
 
   private void handleTransfer(Call call) {
-    TransferRequest request = call.getRequest().getTransfer();
-    if (!call.getPrincipal().isBroker()) {
+    if (call.getPrincipal().isBroker()) {
+      dispatchTransfer(TransferCall.acceptCall(call, runtime.store.getCutClock()));
+    } else {
       call.fail(FailureCode.PERMISSION_DENIED, "only a broker may make a transfer");
-    } else if (call.getBody() instanceof TransferView transfer) {
+    }
+  }
+
+  private void dispatchTransfer(Call call) {
+    TransferRequest request = call.getRequest().getTransfer();
+    if (call.getBody() instanceof TransferView transfer) {
       transferReceiver.onStoreRecords(call, transfer);
     } else if (request.hasAcquireIsolationLock()) {
       isolationLocks.onAcquireLock(call, request.getAcquireIsolationLock());

@@ -118,7 +118,7 @@ class AccessTest {
             0, request.setTransfer(TransferRequest.newBuilder().setCheckQueueId(DISPATCH))));
     TransferView transfer =
         new TransferView(
-            new TransferHeader(0, 1, 0, 0, 0, false, PositionIssuer.UNKNOWN, List.of()), List.of());
+            new TransferHeader(0, 1, 0, 0, 0, false, PositionIssuer.UNKNOWN), List.of());
     assertDenied(cluster.submitRequest(0, transfer, TestPrincipal.ADMIN));
   }
 

@@ -216,8 +216,7 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
             0,
             0,
             false,
-            getHeader(transfer).issuer(),
-            List.of());
+            getHeader(transfer).issuer());
     TransferView request = new TransferView(header, ((TransferView) transfer.getBody()).records());
 
     assertThat(getFailureCode(cluster.submitRequest(routeKey, request, TestPrincipal.BROKER)))

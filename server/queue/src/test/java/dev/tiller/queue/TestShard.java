@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class TestShard {
   final int shardId;
   final NavigableMap<RowKey, ByteString> rows = new TreeMap<>();
+
+  /** The rows of each cut, by its number. */
+  final Map<Long, Map<RowKey, ByteString>> cuts = new TreeMap<>();
+
   KeyRange range;
   InMemoryRowStore store;
   QueueService service;
@@ -40,6 +44,7 @@ final class TestShard {
     store = new InMemoryRowStore(loop, rows);
     service = new QueueService(new ShardContext(shardId, range, store, loop), dependencies);
     store.setBeforeSeal(service::beforeSeal);
+    store.setOnCut(cutNumber -> cuts.put(cutNumber, Map.copyOf(rows)));
     store.setOnStepDown(this::failOver);
     store.setOnBatchCommitted(service::onBatchCommitted);
   }

@@ -303,7 +303,12 @@ public final class RaftNode {
 
   /** Describes the state after the last polled entry; the host stores it with each checkpoint. */
   public SnapshotMetadata getAppliedMetadata() {
-    return log.getMetadata().describeSnapshot(getAppliedIndex());
+    return describeSnapshot(getAppliedIndex());
+  }
+
+  /** Describes the state at an applied {@code index} that has not been compacted. */
+  public SnapshotMetadata describeSnapshot(long index) {
+    return log.getMetadata().describeSnapshot(index);
   }
 
   /**

@@ -490,7 +490,7 @@ final class LeaderRowStore extends AbstractRowStore {
       isSealing = false;
     }
     if (isWritable) {
-      SharedBuffer payload = batches.sealBatch(split);
+      SharedBuffer payload = batches.sealBatch(split, getCutClock().sealBatch());
       sealedBatches.add(
           new SealedBatch(payload, openPrecondition, openActions, loop.eventLoop.getMonotonicMs()));
       openPrecondition = NO_PRECONDITION;

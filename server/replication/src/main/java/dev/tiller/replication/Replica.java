@@ -409,6 +409,13 @@ final class Replica {
     if (!entry.hasPayload()) {
       return;
     }
+    long cutNumber = rows.committedEntries.readCutNumber(entry.payload());
+    if (cutNumber != 0) {
+      rows.writeCutCheckpoint(entry.index(), releaseHandler);
+      if (!hasDamagedRows()) {
+        host.cutSnapshots.openSnapshot(cutNumber, shard.shardId, rows.getRange());
+      }
+    }
     long nowMs = loop.eventLoop.getMonotonicMs();
     Split split = rows.committedEntries.addEntry(entry.index(), entry.payload(), nowMs);
     deferredAppends.restartCommitWait(nowMs);

@@ -105,9 +105,13 @@ final class ReplicaRows {
 
   /** Describes the applied state. */
   ShardCheckpoint describeState() {
+    return describeState(node.getAppliedIndex());
+  }
+
+  private ShardCheckpoint describeState(long index) {
     return ShardCheckpoint.newBuilder()
         .setRange(Records.toRouteRange(range))
-        .setApplied(node.getAppliedMetadata())
+        .setApplied(node.describeSnapshot(index))
         .addAllSplits(splits)
         .setLeaderId(node.getLeaderId())
         .build();
@@ -122,13 +126,27 @@ final class ReplicaRows {
   /** Submits the applied state to the checkpoint writer unless that has been done. */
   void writeCheckpoint() {
     if (node.getAppliedIndex() > checkpointIndex) {
-      writeCheckpoint(new CheckpointBatch());
+      writeCheckpoint(new CheckpointBatch(), node.getAppliedIndex());
     }
   }
 
-  private void writeCheckpoint(CheckpointBatch batch) {
-    checkpointIndex = node.getAppliedIndex();
-    host.shardStore.putCheckpoint(batch, shard.shardId, describeState());
+  /**
+   * Checkpoints the state before the entry at {@code entryIndex}, which has not been added yet.
+   *
+   * <p>Applying the held entries is not enough. If they stayed held: (1) a row is inserted before
+   * the cut; (2) an entry after the cut deletes it; (3) the leader omits the insertion from what it
+   * sends a deferred voter, whose cut then lacks the row.
+   */
+  void writeCutCheckpoint(long entryIndex, LongConsumer beforeRelease) {
+    committedEntries.releaseEntries(Long.MAX_VALUE, 0, beforeRelease);
+    if (entryIndex - 1 > checkpointIndex) {
+      writeCheckpoint(new CheckpointBatch(), entryIndex - 1);
+    }
+  }
+
+  private void writeCheckpoint(CheckpointBatch batch, long index) {
+    checkpointIndex = index;
+    host.shardStore.putCheckpoint(batch, shard.shardId, describeState(index));
     committedEntries.applyEntries();
     WriteBuffer frozen = buffers.freezeBuffer();
     CheckpointWriter writer = host.storage.getWriter();
@@ -168,7 +186,7 @@ final class ReplicaRows {
     for (KeyRange childRange : parts.subList(1, parts.size())) {
       startActions.add(prepareChild(childId++, childRange, batch, onChildStarted));
     }
-    writeCheckpoint(batch);
+    writeCheckpoint(batch, node.getAppliedIndex());
     host.storage.getWriter().flushStore(() -> startActions.forEach(Runnable::run));
   }
 

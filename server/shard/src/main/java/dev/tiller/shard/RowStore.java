@@ -122,6 +122,9 @@ public interface RowStore {
   /** Discards the batches that are not yet replicated, and ends this period of leadership. */
   void stepDown(String reason);
 
+  /** Returns the clock that places the cuts of backups between the batches. */
+  CutClock getCutClock();
+
   /** Returns the number of the open batch. Numbers start at 1 and increase. */
   long getOpenBatch();
 

@@ -46,6 +46,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private Runnable beforeSeal = () -> {};
   private Runnable onStepDown = this::stop;
   private LongConsumer onBatchCommitted = batch -> {};
+  private LongConsumer onCut = cutNumber -> {};
   private long committedBatch;
   private long maxBatchBytes = Long.MAX_VALUE;
   private long largestBatchBytes;
@@ -76,6 +77,11 @@ public final class InMemoryRowStore extends AbstractRowStore {
   /** Sets the service's {@code onBatchCommitted} method. */
   public void setOnBatchCommitted(LongConsumer onBatchCommitted) {
     this.onBatchCommitted = onBatchCommitted;
+  }
+
+  /** Sets what receives each cut's number while the committed rows are that cut. */
+  public void setOnCut(LongConsumer onCut) {
+    this.onCut = onCut;
   }
 
   /** Replaces {@link #stop} as the action that follows {@link #stepDown}. */
@@ -281,6 +287,10 @@ public final class InMemoryRowStore extends AbstractRowStore {
     beforeSeal.run();
     sealScheduled = false;
     largestBatchBytes = Math.max(largestBatchBytes, batches.sealBatch(null).getLength());
+    long cutNumber = getCutClock().sealBatch();
+    if (cutNumber != 0) {
+      openBatch.writes().add(0, () -> onCut.accept(cutNumber));
+    }
     sealedBatches.add(openBatch);
     openBatch = new Batch();
     runLater(this::commitBatches);

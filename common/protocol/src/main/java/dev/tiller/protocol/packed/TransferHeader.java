@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param completedBelow every commit of the source below this position is complete
  * @param hasSends some records are forwarded sends, so the source needs {@code refusing_queue_ids}
  * @param skippedQueueIds the queues whose records this transfer and {@code afterPosition} leave out
+ * @param cutNumber the source's cut number. If it is 0, the encoding is that of protocol version 3.
  */
 public record TransferHeader(
     long sourceStartKey,
@@ -25,7 +26,8 @@ public record TransferHeader(
     long completedBelow,
     boolean hasSends,
     PositionIssuer issuer,
-    List<Integer> skippedQueueIds) {
+    List<Integer> skippedQueueIds,
+    long cutNumber) {
   /**
    * Bounds a watermark row, and the deferred records that a source with a full disk accepts. That
    * many stopped queues use the whole allowance of their shard, so no further queue could overtake
@@ -35,7 +37,10 @@ public record TransferHeader(
 
   private static final int FIXED_BYTES = 5 * Long.BYTES + 2 + PositionIssuer.SIZE_BYTES;
 
-  /** Creates the header of a transfer that skips no queue. */
+  private static final int HAS_SENDS_FLAG = 1;
+  private static final int HAS_CUT_NUMBER_FLAG = 2;
+
+  /** Creates the header of a transfer that skips no queue and precedes every cut. */
   public TransferHeader(
       long sourceStartKey,
       long sourceEpoch,
@@ -52,19 +57,30 @@ public record TransferHeader(
         completedBelow,
         hasSends,
         issuer,
-        List.of());
+        List.of(),
+        0);
   }
 
   static TransferHeader readFrom(BufferReader reader) {
+    long sourceStartKey = reader.readLong();
+    long sourceEpoch = reader.readLong();
+    long endKey = reader.readLong();
+    long afterPosition = reader.readLong();
+    long completedBelow = reader.readLong();
+    int flags = reader.readUnsignedByte();
+    if (flags > (HAS_SENDS_FLAG | HAS_CUT_NUMBER_FLAG)) {
+      throw new MalformedBufferException("the transfer flags " + flags + " are unknown");
+    }
     return new TransferHeader(
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        Fields.readBoolean(reader),
+        sourceStartKey,
+        sourceEpoch,
+        endKey,
+        afterPosition,
+        completedBelow,
+        (flags & HAS_SENDS_FLAG) != 0,
         PositionIssuer.readFrom(reader),
-        readQueueIds(reader));
+        readQueueIds(reader),
+        (flags & HAS_CUT_NUMBER_FLAG) == 0 ? 0 : reader.readLong());
   }
 
   private static List<Integer> readQueueIds(BufferReader reader) {
@@ -77,7 +93,7 @@ public record TransferHeader(
   }
 
   long getSizeBytes() {
-    return FIXED_BYTES + (long) Integer.BYTES * skippedQueueIds.size();
+    return FIXED_BYTES + (long) Integer.BYTES * skippedQueueIds.size() + (cutNumber == 0 ? 0 : Long.BYTES);
   }
 
   void writeTo(BufferWriter writer) {
@@ -86,9 +102,12 @@ public record TransferHeader(
     writer.writeLong(endKey);
     writer.writeLong(afterPosition);
     writer.writeLong(completedBelow);
-    Fields.writeBoolean(writer, hasSends);
+    writer.writeByte((hasSends ? HAS_SENDS_FLAG : 0) | (cutNumber == 0 ? 0 : HAS_CUT_NUMBER_FLAG));
     issuer.writeTo(writer);
     writer.writeByte(skippedQueueIds.size());
     skippedQueueIds.forEach(writer::writeInt);
+    if (cutNumber != 0) {
+      writer.writeLong(cutNumber);
+    }
   }
 }

@@ -1,5 +1,9 @@
 package dev.tiller.controller.service;
 
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.CatalogVersionLogged;
 import dev.tiller.protocol.wire.LogCatalogVersion;
@@ -10,27 +14,42 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 
 /**
- * Has shards log one metadata version, and retries until all of them have. It tracks route keys
+ * Has shards log one metadata version or cut, and retries until all of them have. It tracks route keys
  * rather than shards, because a shard may have split. Owned by the controller's loop.
  */
 final class BarrierRound {
-  private final long version;
+  private final LogCatalogVersion template;
   private final ShardCaller shards;
   private final EventLoop loop;
   private final LongConsumer onCompleted;
   private final NavigableSet<Long> pendingStartKeys = new TreeSet<>();
   private long maxNextToken;
+  private boolean isCancelled;
 
   /** {@code onCompleted} receives a fencing token above all that were issued before the barrier. */
-  BarrierRound(long version, ShardCaller shards, EventLoop loop, LongConsumer onCompleted) {
-    this.version = version;
+  BarrierRound(LogCatalogVersion template, ShardCaller shards, EventLoop loop, LongConsumer onCompleted) {
+    this.template = template;
     this.shards = shards;
     this.loop = loop;
     this.onCompleted = onCompleted;
   }
 
-  /** Adds route keys to the round. Add all ranges within one task. */
-  void addRange(long startKey, long endKey) {
+  /** Sends the request to every queue shard. */
+  void start(ClusterMetadata metadata) {
+    for (ShardRecord shard : metadata.getShards()) {
+      ShardRoute route = shard.getRoute();
+      if (route.getShardId() != RouteKeys.CONTROLLER_SHARD_ID) {
+        addRange(route.getStartKey(), route.getEndKey());
+      }
+    }
+  }
+
+  /** Ends the retries. The round then never completes. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  private void addRange(long startKey, long endKey) {
     pendingStartKeys.add(startKey);
     sendRequest(startKey, endKey, 1);
   }
@@ -41,8 +60,10 @@ final class BarrierRound {
   }
 
   private void sendRequest(long startKey, long endKey, int attempt) {
-    LogCatalogVersion.Builder request =
-        LogCatalogVersion.newBuilder().setRouteKey(startKey).setVersion(version);
+    if (isCancelled) {
+      return;
+    }
+    LogCatalogVersion.Builder request = template.toBuilder().setRouteKey(startKey);
     shards.sendToKey(
         startKey,
         Request.newBuilder().setLogCatalogVersion(request),
@@ -63,7 +84,7 @@ final class BarrierRound {
     pendingStartKeys.remove(startKey);
     if (result.getEndKey() < endKey) {
       addRange(result.getEndKey(), endKey);
-    } else if (pendingStartKeys.isEmpty()) {
+    } else if (pendingStartKeys.isEmpty() && !isCancelled) {
       onCompleted.accept(maxNextToken);
     }
   }

@@ -1,5 +1,6 @@
 package dev.tiller.controller.service;
 
+import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.ClusterRecord;
@@ -128,13 +129,9 @@ final class MetadataBarrier {
     if (round != null || version <= getConfirmedVersion()) {
       return;
     }
-    round = new BarrierRound(version, shards, loop, token -> onRoundCompleted(version, token));
-    for (ShardRecord shard : metadata.getShards()) {
-      ShardRoute route = shard.getRoute();
-      if (route.getShardId() != RouteKeys.CONTROLLER_SHARD_ID) {
-        round.addRange(route.getStartKey(), route.getEndKey());
-      }
-    }
+    LogCatalogVersion request = LogCatalogVersion.newBuilder().setVersion(version).build();
+    round = new BarrierRound(request, shards, loop, token -> onRoundCompleted(version, token));
+    round.start(metadata);
   }
 
   private void onRoundCompleted(long version, long nextFencingToken) {

@@ -38,6 +38,7 @@ final class RequestDispatcher {
   private final ClusterAdministration administration;
   private final ClusterReporter reporter;
   private final UpgradeFinalizer upgrades;
+  private final CutRounds cuts;
 
   /** Assembles the parts of the controller and starts its planning rounds. */
   RequestDispatcher(
@@ -61,6 +62,7 @@ final class RequestDispatcher {
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer, operations, settings);
+    cuts = new CutRounds(store, shards, loop, settings.brokerTimeoutMs());
     upgrades = new UpgradeFinalizer(store, observer, loop, settings);
     new PlanningLoop(metadata, observer, operations, heartbeats, queues, loop, settings)
         .scheduleRound();
@@ -198,6 +200,10 @@ final class RequestDispatcher {
       case HEARTBEAT -> {
         administration.acceptHeartbeat(call, request.getHeartbeat());
         upgrades.raiseLevelIfConfirmed();
+        return;
+      }
+      case START_CUT -> {
+        guard.runCut(call.getRequest().getTicket(), () -> cuts.startCut(call));
         return;
       }
       case JOIN_CLUSTER ->

@@ -41,6 +41,11 @@ final class WriteGuard {
     }
   }
 
+  /** Runs {@code write}, which starts a cut, unless it is a late copy. */
+  void runCut(Ticket ticket, Runnable write) {
+    runWrite(ticket, "cut", write);
+  }
+
   /** Runs {@code write}, which adds the broker at {@code address}, unless it is a late copy. */
   void runJoin(String address, Ticket ticket, Runnable write) {
     RequestChecks.checkAddress(address);

@@ -51,6 +51,7 @@ public final class CatalogBarrier {
       // The seal writes the row once, however many calls the batch answers.
       ShardRow.Builder row = metadata.getRow();
       row.setMinCatalogVersion(Math.max(row.getMinCatalogVersion(), request.getVersion()));
+      runtime.store.getCutClock().raiseNumber(request.getCutNumber());
       CatalogVersionLogged.Builder result =
           CatalogVersionLogged.newBuilder()
               .setEndKey(runtime.range.end())

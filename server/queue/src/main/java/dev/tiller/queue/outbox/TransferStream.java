@@ -264,7 +264,8 @@ final class TransferStream {
             hasSends,
             new PositionIssuer(
                 issuer.getId(), issuer.getFirstValue(), successorId.orElse(issuer.getId())),
-            deferredRecords.getSkippedQueueIds());
+            deferredRecords.getSkippedQueueIds(),
+            runtime.store.getCutClock().getNumber());
     EncodedTransfer transfer = new EncodedTransfer(header, contents);
     setPositions(records, transfer);
     int expectedGeneration = generation;

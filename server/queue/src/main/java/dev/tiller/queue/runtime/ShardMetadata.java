@@ -27,6 +27,7 @@ public final class ShardMetadata {
                 .setSecretHigh(runtime.random.nextLong())
                 .setSecretLow(runtime.random.nextLong())
             : RowCodec.parseRow(ShardRow.parser(), value).toBuilder();
+    runtime.store.getCutClock().restoreNumber(row.getCutNumber());
     issuers = new IssuerHistory(runtime, row);
     clock = new ShardClock(runtime, row);
     lastTickMs = runtime.loop.getMonotonicMs();
@@ -114,6 +115,7 @@ public final class ShardMetadata {
   public void writeRow() {
     issuers.trimIssuers();
     clock.logClock();
+    row.setCutNumber(runtime.store.getCutClock().getNumber());
     if (runtime.catalog.hasFeatureLevel(FeatureLevel.V4)) {
       row.setFeatureLevel(Math.max(row.getFeatureLevel(), runtime.catalog.getFeatureLevel()));
     }
@@ -130,6 +132,7 @@ public final class ShardMetadata {
     ShardRow childRow =
         row.clone()
             .clearParkedKeyCount()
+            .setCutNumber(runtime.store.getCutClock().getNumber())
             .setClockMs(getClockMs())
             .setNamedProducerCount(childProducerCount)
             .build();

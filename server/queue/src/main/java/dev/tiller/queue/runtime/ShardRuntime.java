@@ -114,19 +114,12 @@ public final class ShardRuntime {
   /** Makes one attempt of a request to another shard. A stopped service gets no response. */
   public void sendTransfer(
       long routeKey, TransferRequest.Builder request, ResponseHandler handler) {
-    sendTransfer(routeKey, ProtobufRequest.of(Request.newBuilder().setTransfer(request)), handler);
+    sendTransfer(routeKey, ProtobufRequest.of(createTransfer(request)), handler);
   }
 
-  /** Does the same for any request, which it only borrows. */
+  /** Does the same for a packed request that has the cut number, and only borrows it. */
   public void sendTransfer(long routeKey, RequestBody request, ResponseHandler handler) {
-    router.sendToKey(
-        routeKey,
-        request,
-        response -> {
-          if (!stopped) {
-            handler.onResponse(response);
-          }
-        });
+    router.sendToKey(routeKey, request, response -> onTransferResponse(response, handler));
   }
 
   /** Repeats {@link #sendTransfer} until it has a final result or {@code timeoutMs} has passed. */
@@ -134,13 +127,20 @@ public final class ShardRuntime {
       long routeKey, TransferRequest.Builder request, long timeoutMs, ResponseHandler handler) {
     router.callKey(
         routeKey,
-        Request.newBuilder().setTransfer(request),
+        createTransfer(request),
         timeoutMs,
-        (response, earlierOutcomeUnknown) -> {
-          if (!stopped) {
-            handler.onResponse(response);
-          }
-        });
+        (response, earlierOutcomeUnknown) -> onTransferResponse(response, handler));
+  }
+
+  private Request.Builder createTransfer(TransferRequest.Builder request) {
+    return Request.newBuilder().setTransfer(request.setCutNumber(store.getCutClock().getNumber()));
+  }
+
+  private void onTransferResponse(Response response, ResponseHandler handler) {
+    if (!stopped) {
+      store.getCutClock().raiseNumber(response.getCutNumber());
+      handler.onResponse(response);
+    }
   }
 
   /** Sends a response that depends on replicated state. */

@@ -62,6 +62,11 @@ public final class CommittedEntryBuffer {
     return decoder.getSplit();
   }
 
+  /** Returns the number of the cut that precedes an entry, or 0. */
+  public long readCutNumber(SharedBuffer payload) {
+    return decoder.reset(payload).getCutNumber();
+  }
+
   /** Makes the write buffers show every entry. */
   public void applyEntries() {
     applyEntriesExceptNewest(0);

@@ -49,7 +49,8 @@ final class PayloadCompactor {
             payload, decoder.getKeyOffset(), decoder.getKeyLength() + decoder.getValueLength());
       }
     }
-    int splitOffset = MutationEncoder.writeSplit(writer, decoder.reset(payload).getSplit());
+    decoder.reset(payload);
+    int splitOffset = MutationEncoder.writeMarkers(writer, decoder.getCutNumber(), decoder.getSplit());
     for (int index = 0; decoder.readMutation(); index++) {
       boolean isOmitted = omissions.get(index);
       MutationEncoder.writeDescriptor(

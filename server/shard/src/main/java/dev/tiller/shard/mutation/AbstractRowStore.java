@@ -1,5 +1,6 @@
 package dev.tiller.shard.mutation;
 
+import dev.tiller.shard.CutClock;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.shard.RowLookup;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class AbstractRowStore implements RowStore {
   protected final RecentBatches batches;
   private final BufferWriter lookupKey = BufferWriter.createOnHeap();
+  private final CutClock cutClock = new CutClock();
   private @Nullable SharedBuffer foundValue;
 
   protected AbstractRowStore(long hashSeed) {
@@ -51,6 +53,11 @@ public abstract class AbstractRowStore implements RowStore {
   @Override
   public final void endDelete() {
     endRow(MutationType.DELETE);
+  }
+
+  @Override
+  public final CutClock getCutClock() {
+    return cutClock;
   }
 
   @Override

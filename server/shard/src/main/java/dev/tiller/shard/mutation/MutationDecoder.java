@@ -33,6 +33,7 @@ public final class MutationDecoder {
   private int descriptorEndOffset;
   private boolean isFormat1;
   private @Nullable Split split;
+  private long cutNumber;
 
   /**
    * Not the enum, because G1 executes a memory fence for each reference stored in an old object.
@@ -50,6 +51,7 @@ public final class MutationDecoder {
     int entryType = data.reset(payload).readUnsignedByte();
     isFormat1 = entryType != MutationEncoder.ENTRY;
     distance = 0;
+    cutNumber = 0;
     split =
         switch (entryType) {
           case MutationEncoder.ENTRY -> locateDescriptors(payload);
@@ -68,6 +70,11 @@ public final class MutationDecoder {
   /** Returns the split that follows the mutations, if any. */
   public @Nullable Split getSplit() {
     return split;
+  }
+
+  /** Returns the number of the cut that precedes the mutations, or 0. */
+  public long getCutNumber() {
+    return cutNumber;
   }
 
   /** Moves to the next mutation; returns false at the end of the payload. */
@@ -170,6 +177,10 @@ public final class MutationDecoder {
     }
     int keyCount =
         data.reset(payload, splitOffset, descriptorEndOffset - splitOffset).readUnsignedByte();
+    if (keyCount == MutationEncoder.CUT_MARKER) {
+      cutNumber = data.readLong();
+      keyCount = data.readUnsignedByte();
+    }
     Split foundSplit = keyCount == 0 ? null : readSplit(keyCount);
     descriptorOffset = data.getPosition();
     data.reset(payload, 1, splitOffset - 1);

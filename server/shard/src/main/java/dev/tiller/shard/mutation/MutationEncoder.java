@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * cancel mutations without reading their keys and values.
  *
  * <pre>
- * payload    = ENTRY:1 (key value)* split descriptor* splitOffset:4
+ * payload    = ENTRY:1 (key value)* cut? split descriptor* splitOffset:4
+ * cut        = CUT_MARKER:1 cutNumber:8
  * split      = keyCount:1 (firstChildShardId:4 splitKey:8*)?
  * descriptor = packedFields:5 | 0:1 type:1 keyLength:2 valueLength:4 distance:4
  * </pre>
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MutationEncoder {
   static final byte ENTRY = 4;
+
+  /** No split has this many keys. */
+  static final int CUT_MARKER = 0xff;
+
   static final int PACKED_BYTES = 5;
   static final int UNPACKED_BYTES = 12;
   static final int DISTANCE_BITS = 18;
@@ -35,8 +40,12 @@ public final class MutationEncoder {
   }
 
   /** Ends the keys and values, and returns the offset for {@link #finishPayload}. */
-  public static int writeSplit(BufferWriter writer, @Nullable Split split) {
+  public static int writeMarkers(BufferWriter writer, long cutNumber, @Nullable Split split) {
     int splitOffset = writer.getPosition();
+    if (cutNumber != 0) {
+      writer.writeByte(CUT_MARKER);
+      writer.writeLong(cutNumber);
+    }
     if (split == null) {
       writer.writeByte(0);
     } else {

@@ -106,10 +106,15 @@ public final class RecentBatches {
 
   /** Opens the next batch. Returns the payload, which is borrowed until its batch is released. */
   public SharedBuffer sealBatch(@Nullable Split split) {
+    return sealBatch(split, 0);
+  }
+
+  /** Does the same for a batch that follows the cut {@code cutNumber}, unless that is 0. */
+  public SharedBuffer sealBatch(@Nullable Split split, long cutNumber) {
     checkState(keyOffset == NO_OFFSET, "the last row has not ended");
     beginPayloadIfEmpty();
     reservedBytes = 0;
-    int splitOffset = MutationEncoder.writeSplit(writer, split);
+    int splitOffset = MutationEncoder.writeMarkers(writer, cutNumber, split);
     long endPosition = index.getNextPosition();
     index.linkRecords();
     for (long position = firstOpenPosition; position < endPosition; position += candidates.length) {

@@ -85,7 +85,7 @@ class MutatedRequestScenarioTest {
     extras.getMessageBuilder().getOriginBuilder().setSourceQueue(INPUT);
     MessageView message = MessageView.copyOf(OutgoingMessage.getDefaultInstance());
     return new TransferView(
-        new TransferHeader(0, 1, -2, 0, 0, false, PositionIssuer.UNKNOWN, List.of()),
+        new TransferHeader(0, 1, -2, 0, 0, false, PositionIssuer.UNKNOWN),
         List.of(new RecordView(1, 0, message, extras.build())));
   }
 

@@ -1,0 +1,82 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.controller.wire.StartCut;
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LogCatalogVersion;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.shard.Call;
+import dev.tiller.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Handles {@link StartCut}. Only the newest round runs, because a shard that skips a number makes no
+ * cut for it. Owned by the shard's loop.
+ */
+final class CutRounds {
+  private record Round(Call call, BarrierRound barrier) {}
+
+  private final MetadataStore store;
+  private final ClusterMetadata metadata;
+  private final ShardCaller shards;
+  private final EventLoop loop;
+  private final int timeoutMs;
+  private @Nullable Round current;
+
+  CutRounds(MetadataStore store, ShardCaller shards, EventLoop loop, int timeoutMs) {
+    this.store = store;
+    this.metadata = store.getMetadata();
+    this.shards = shards;
+    this.loop = loop;
+    this.timeoutMs = timeoutMs;
+  }
+
+  /** Stores the next cut number, and answers {@code call} once every queue shard has its cut. */
+  void startCut(Call call) {
+    RefusalException.throwIfPresent(metadata.checkFeatureLevel(FeatureLevel.V4, "a backup"));
+    // With the clock, the number also exceeds the shards' if a forced recovery lost the last one.
+    long cutNumber = Math.max(metadata.getCluster().getCutNumber() + 1, loop.getWallClockMs());
+    store.putCluster(metadata.getCluster().toBuilder().setCutNumber(cutNumber));
+    store.runWhenDurable(() -> startRound(call, cutNumber));
+  }
+
+  private void startRound(Call call, long cutNumber) {
+    if (current != null) {
+      failRound(current, FailureCode.CONFLICT, "a later backup has replaced this one");
+    }
+    LogCatalogVersion request = LogCatalogVersion.newBuilder().setCutNumber(cutNumber).build();
+    Round round =
+        new Round(call, new BarrierRound(request, shards, loop, token -> finishRound(call, cutNumber)));
+    current = round;
+    round.barrier().start(metadata);
+    loop.schedule(timeoutMs, () -> expireRound(round));
+  }
+
+  private void finishRound(Call call, long cutNumber) {
+    current = null;
+    InternalResponse result = InternalResponse.newBuilder().setCutNumber(cutNumber).build();
+    call.respond(
+        Response.newBuilder()
+            .setController(ControllerResponse.newBuilder().setInternal(result.toByteString())));
+  }
+
+  private void expireRound(Round round) {
+    if (round.equals(current)) {
+      int shardId = metadata.getShardAt(round.barrier().getPendingKey()).getRoute().getShardId();
+      failRound(
+          round,
+          FailureCode.UNAVAILABLE,
+          "shard %d did not commit the backup's cut within %d ms".formatted(shardId, timeoutMs));
+    }
+  }
+
+  private void failRound(Round round, FailureCode code, String detail) {
+    current = null;
+    round.barrier().cancel();
+    round.call().fail(code, detail);
+  }
+}
