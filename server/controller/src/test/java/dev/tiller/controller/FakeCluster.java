@@ -7,7 +7,6 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.wire.AgentRequest;
-import dev.tiller.protocol.wire.CatalogVersionLogged;
 import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
@@ -326,7 +325,7 @@ final class FakeCluster {
         shards.values().stream()
             .filter(shard -> shard.range.contains(routeKey) && shard.leaderId != 0)
             .findFirst()
-            .map(shard -> CatalogVersionLogged.newBuilder().setEndKey(shard.range.end()))
+            .map(shard -> shard.logCatalogVersion(request.getLogCatalogVersion()))
             .map(Response.newBuilder()::setCatalogVersionLogged)
             .orElse(Failures.createResponse(FailureCode.NOT_LEADER, "the shard has no leader"))
             .build());

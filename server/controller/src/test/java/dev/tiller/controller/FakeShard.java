@@ -1,6 +1,8 @@
 package dev.tiller.controller;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.CatalogVersionLogged;
+import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
@@ -22,6 +24,7 @@ final class FakeShard {
   List<Integer> inactiveLearnerIds = List.of();
   long membershipIndex = 1;
   long term;
+  long cutNumber;
   int leaderId;
   double operationsPerS;
 
@@ -52,5 +55,10 @@ final class FakeShard {
         Math.max(0, expectedCount + random.nextGaussian() * Math.sqrt(2 * expectedCount));
     countedAtMs = nowMs;
     return (long) operationCount;
+  }
+
+  CatalogVersionLogged.Builder logCatalogVersion(LogCatalogVersion request) {
+    cutNumber = Math.max(cutNumber, request.getCutNumber());
+    return CatalogVersionLogged.newBuilder().setEndKey(range.end());
   }
 }

@@ -5,11 +5,12 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TRACKING;
 import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Commit;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
@@ -122,7 +123,9 @@ class BackupCutTest extends PreparedCommitFixture {
         LogCatalogVersion.newBuilder().setRouteKey(shard.range.start()).setCutNumber(CUT_NUMBER);
     RecordingCall call =
         cluster.submitRequest(
-            shard.range.start(), Request.newBuilder().setLogCatalogVersion(request), TestPrincipal.BROKER);
+            shard.range.start(),
+            Request.newBuilder().setLogCatalogVersion(request),
+            TestPrincipal.BROKER);
     assertThat(call.getFinalResponse().hasCatalogVersionLogged()).isTrue();
   }
 

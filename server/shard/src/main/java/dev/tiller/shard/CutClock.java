@@ -1,6 +1,5 @@
 package dev.tiller.shard;
 
-
 /**
  * The Lamport clock that makes the shards' backups consistent with each other. Every request and
  * response between shards carries the sender's number, and raises the receiver's before it has any

@@ -93,7 +93,9 @@ public record TransferHeader(
   }
 
   long getSizeBytes() {
-    return FIXED_BYTES + (long) Integer.BYTES * skippedQueueIds.size() + (cutNumber == 0 ? 0 : Long.BYTES);
+    return FIXED_BYTES
+        + (long) Integer.BYTES * skippedQueueIds.size()
+        + (cutNumber == 0 ? 0 : Long.BYTES);
   }
 
   void writeTo(BufferWriter writer) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class TransferViewTest {
   private static final TransferHeader HEADER =
-      new TransferHeader(1, 2, 3, 4, 5, true, new PositionIssuer(6, 7, 9), List.of(10, 11), 0);
+      new TransferHeader(1, 2, 3, 4, 5, true, new PositionIssuer(6, 7, 9), List.of(10, 11), 12);
   private static final TransferRecord RECORD = createRecord();
 
   @Test

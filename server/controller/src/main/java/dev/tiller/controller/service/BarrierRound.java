@@ -1,21 +1,21 @@
 package dev.tiller.controller.service;
 
-import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.wire.ShardRoute;
-import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.CatalogVersionLogged;
 import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.transport.EventLoop;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 
 /**
- * Has shards log one metadata version or cut, and retries until all of them have. It tracks route keys
- * rather than shards, because a shard may have split. Owned by the controller's loop.
+ * Has shards log one metadata version or cut, and retries until all of them have. It tracks route
+ * keys rather than shards, because a shard may have split. Owned by the controller's loop.
  */
 final class BarrierRound {
   private final LogCatalogVersion template;
@@ -27,7 +27,8 @@ final class BarrierRound {
   private boolean isCancelled;
 
   /** {@code onCompleted} receives a fencing token above all that were issued before the barrier. */
-  BarrierRound(LogCatalogVersion template, ShardCaller shards, EventLoop loop, LongConsumer onCompleted) {
+  BarrierRound(
+      LogCatalogVersion template, ShardCaller shards, EventLoop loop, LongConsumer onCompleted) {
     this.template = template;
     this.shards = shards;
     this.loop = loop;

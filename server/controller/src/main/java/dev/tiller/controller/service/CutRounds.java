@@ -14,8 +14,8 @@ import dev.tiller.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Handles {@link StartCut}. Only the newest round runs, because a shard that skips a number makes no
- * cut for it. Owned by the shard's loop.
+ * Handles {@link StartCut}. Only the newest round runs, because a shard that skips a number makes
+ * no cut for it. Owned by the shard's loop.
  */
 final class CutRounds {
   private record Round(Call call, BarrierRound barrier) {}
@@ -50,7 +50,8 @@ final class CutRounds {
     }
     LogCatalogVersion request = LogCatalogVersion.newBuilder().setCutNumber(cutNumber).build();
     Round round =
-        new Round(call, new BarrierRound(request, shards, loop, token -> finishRound(call, cutNumber)));
+        new Round(
+            call, new BarrierRound(request, shards, loop, token -> finishRound(call, cutNumber)));
     current = round;
     round.barrier().start(metadata);
     loop.schedule(timeoutMs, () -> expireRound(round));

@@ -1,15 +1,12 @@
 package dev.tiller.controller.service;
 
-import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
-import dev.tiller.controller.wire.ShardRecord;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;

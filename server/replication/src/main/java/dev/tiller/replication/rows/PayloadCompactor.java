@@ -50,7 +50,8 @@ final class PayloadCompactor {
       }
     }
     decoder.reset(payload);
-    int splitOffset = MutationEncoder.writeMarkers(writer, decoder.getCutNumber(), decoder.getSplit());
+    int splitOffset =
+        MutationEncoder.writeMarkers(writer, decoder.getCutNumber(), decoder.getSplit());
     for (int index = 0; decoder.readMutation(); index++) {
       boolean isOmitted = omissions.get(index);
       MutationEncoder.writeDescriptor(

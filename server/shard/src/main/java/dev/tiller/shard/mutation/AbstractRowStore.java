@@ -1,8 +1,8 @@
 package dev.tiller.shard.mutation;
 
-import dev.tiller.shard.CutClock;
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.shard.CutClock;
 import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.buffer.BufferWriter;

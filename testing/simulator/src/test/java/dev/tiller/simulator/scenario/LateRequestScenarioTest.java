@@ -72,6 +72,9 @@ class LateRequestScenarioTest {
   private static final Set<String> BOOTSTRAP_STEPS =
       parseNames("prepare_bootstrap bootstrap_order");
 
+  /** No client shows a cut. {@code CutRoundTest} delivers it late. */
+  private static final Set<String> CUTS = parseNames("start_cut");
+
   static Stream<LateRequestCases.Case> listCases() {
     return LateRequestCases.listCases().stream();
   }
@@ -83,7 +86,7 @@ class LateRequestScenarioTest {
     UNIONS.forEach(
         union ->
             union.getRealOneofs().get(0).getFields().forEach(field -> types.add(field.getName())));
-    List.of(CONTAINERS, READS, RESERVATIONS, BOOTSTRAP_STEPS).forEach(types::removeAll);
+    List.of(CONTAINERS, READS, RESERVATIONS, BOOTSTRAP_STEPS, CUTS).forEach(types::removeAll);
 
     assertThat(types)
         .hasSameElementsAs(
