@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.InitCommand.class,
       StatusCommand.class,
       UpgradeCommand.class,
+      RecoverCommand.class,
       ClusterCommand.ConfigureCommand.class,
       ClusterCommand.SplitCommand.class,
       ClusterCommand.MoveCommand.class,

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
+import dev.tiller.controller.metadata.RecordKeys;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
@@ -17,8 +18,6 @@ import java.util.List;
  * {@link #getBrokerId}.
  */
 final class Membership {
-  private static final String RECORD_NAME = "membership";
-
   private final AgentConfiguration configuration;
   private final AgentEnvironment environment;
   private final ClusterMetadata metadata;
@@ -43,7 +42,7 @@ final class Membership {
     this.environment = environment;
     this.metadata = metadata;
     this.onTopologyChanged = onTopologyChanged;
-    ByteString encoded = environment.localRecords().getRecord(RECORD_NAME);
+    ByteString encoded = environment.localRecords().getRecord(RecordKeys.MEMBERSHIP_RECORD_NAME);
     if (encoded != null) {
       restoreMembership(encoded);
     }
@@ -229,7 +228,9 @@ final class Membership {
             .addAllRecords(metadata.listRecords())
             .build();
     environment.runWhenComplete(
-        environment.localRecords().putRecord(RECORD_NAME, saved.toByteString()),
+        environment
+            .localRecords()
+            .putRecord(RecordKeys.MEMBERSHIP_RECORD_NAME, saved.toByteString()),
         unused -> {
           lastSavedBrokerId = Math.max(lastSavedBrokerId, lastBrokerId);
           savedRemovalCount = Math.max(savedRemovalCount, removalCount);

@@ -13,6 +13,9 @@ public final class RecordKeys {
   /** The only table of the controller's shard. */
   public static final int TABLE = 1;
 
+  /** The name of the local record with a broker's {@code SavedMembership}. */
+  public static final String MEMBERSHIP_RECORD_NAME = "membership";
+
   private RecordKeys() {}
 
   /** Returns the key that all versions of {@code record} and its tombstone share. */

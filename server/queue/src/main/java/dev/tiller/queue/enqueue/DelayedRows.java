@@ -24,7 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * Writes the rows of delayed messages and their counts. A message row is under its route key, so it
  * stays with its ordering key in a split. An index row orders it by due time within its queue.
  */
-final class DelayedRows {
+public final class DelayedRows {
   /** The due time and the number, with which the keys of both rows end. */
   private static final int POSITION_BYTES = 2 * Long.BYTES;
 
@@ -66,7 +66,7 @@ final class DelayedRows {
   }
 
   /** Returns the wall clock due time within the key of a message row. */
-  static long getDueMs(RowKey messageKey) {
+  public static long getDueMs(RowKey messageKey) {
     return getPosition(messageKey).asReadOnlyByteBuffer().getLong();
   }
 
@@ -160,7 +160,7 @@ final class DelayedRows {
   }
 
   /** Parses a message row, with its body. */
-  static TransferRecord parseRecord(ByteString value) {
+  public static TransferRecord parseRecord(ByteString value) {
     return RowCodec.replaceBody(
         RowCodec.parseHeader(TransferRecord.parser(), value), RowCodec.getBody(value));
   }

@@ -37,7 +37,7 @@ public record StoredMessage(
   private static final int TIME_OFFSET = NUMBER_OFFSET + Long.BYTES;
   private static final int FIXED_BYTES = TIME_OFFSET + Long.BYTES;
 
-  static StoredMessage readRow(SharedBuffer row) {
+  public static StoredMessage readRow(SharedBuffer row) {
     return switch (row.getByte(0)) {
       case PLAIN -> readRow(row, MessageRow.getDefaultInstance(), FIXED_BYTES);
       case EXTENDED ->

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * count (varints), the owner's table (u8, 0 for none), route key (i64) and suffix (varint size),
  * and then a record's content or a {@link PreparedCommit}.
  */
-final class OutboxRows {
+public final class OutboxRows {
   /** The first byte of a row of data format 1, which belongs to the size of its header. */
   private static final int LEGACY_KIND = 0;
 
@@ -32,12 +32,20 @@ final class OutboxRows {
   private static final int PREPARE_KIND = 2;
 
   /** A decoded value, whose {@code content} is on the heap. */
-  record Value(
+  public record Value(
       boolean isPrepare,
       long groupPosition,
       int atomicCount,
       @Nullable RowKey owner,
-      SharedBuffer content) {}
+      SharedBuffer content) {
+    /** Returns the route key of the record, or of the prepared commit's outputs. */
+    public long readRouteKey() {
+      BufferReader reader = new BufferReader().reset(content);
+      return isPrepare
+          ? PreparedCommit.readFrom(reader).outputRouteKey()
+          : MessageView.readFrom(reader).routeKey();
+    }
+  }
 
   private final RowStore store;
   private final long startKey;
@@ -110,7 +118,7 @@ final class OutboxRows {
         });
   }
 
-  static Value parseValue(ByteString value) {
+  public static Value parseValue(ByteString value) {
     if (value.byteAt(0) == LEGACY_KIND) {
       return parseLegacyValue(value);
     }

@@ -152,7 +152,8 @@ public final class IssuerHistory {
         .toList();
   }
 
-  private static Issuer findIssuer(List<Issuer> issuers, long value) {
+  /** Returns the issuer of {@code value}, or the default instance if it precedes them all. */
+  public static Issuer findIssuer(List<Issuer> issuers, long value) {
     for (int index = issuers.size() - 1; index >= 0; index--) {
       if (issuers.get(index).getFirstValue() <= value) {
         return issuers.get(index);

@@ -19,7 +19,8 @@ public record TableDescriptor(int id, Scope scope) {
     KEY,
     /**
      * Under the queue's lowest route key within the shard. It is deleted with the queue, and a
-     * split's child has only what {@link ShardComponent#writeChildRows} writes.
+     * split's child has only what {@link ShardComponent#writeChildRows} writes. A forced recovery
+     * that makes up for a lost split needs its own rule for that.
      */
     QUEUE,
     /** It outlives every queue, and its component deletes it. */

@@ -2,6 +2,7 @@ package dev.tiller.cli.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
@@ -27,14 +28,15 @@ final class StoredBacklog {
 
   private StoredBacklog() {}
 
-  static void verifyBacklog(TillerClient client, Properties manifest) {
+  /** Without {@code areLeasesValid}, the leased messages must be delivered again. */
+  static void verifyBacklog(TillerClient client, Properties manifest, boolean areLeasesValid) {
     Map<String, List<String>> expectedBodies = new TreeMap<>();
     for (int number = 0; number < KEY_COUNT; number++) {
       String key = "key " + number;
       List<String> bodies = listSentBodies(number);
       boolean isProcessed =
           manifest.containsKey("backlog.committed." + key)
-              || manifest.containsKey("backlog.lease." + key);
+              || (areLeasesValid && manifest.containsKey("backlog.lease." + key));
       expectedBodies.put(key, bodies.subList(isProcessed ? 1 : 0, bodies.size()));
     }
     LowLevelClient operations = client.getLowLevelClient();
@@ -43,10 +45,18 @@ final class StoredBacklog {
             .map(key -> manifest.getProperty("backlog.lease." + key))
             .filter(Objects::nonNull)
             .toList();
-    assertThat(commitLeases(operations, openLeases))
-        .hasSize(50)
-        .noneMatch(CommitReceipt::duplicate);
+    if (areLeasesValid) {
+      assertThat(commitLeases(operations, openLeases))
+          .hasSize(50)
+          .noneMatch(CommitReceipt::duplicate);
+    }
     int messageCount = expectedBodies.values().stream().mapToInt(List::size).sum();
+    await()
+        .atMost(StoredDataArchive.TIMEOUT)
+        .until(
+            () ->
+                client.getAdminClient().getMessageAdmin().getQueueStats("backlog").join().leased()
+                    == 0);
     assertThat(client.getAdminClient().getMessageAdmin().getQueueStats("backlog").join().ready())
         .isEqualTo(messageCount);
 

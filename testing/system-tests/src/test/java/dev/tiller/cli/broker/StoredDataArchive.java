@@ -7,6 +7,7 @@ import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.broker.server.BrokerServer;
+import dev.tiller.cli.cluster.RecoverCommandRun;
 import dev.tiller.client.TillerClient;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -21,12 +22,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /** Extracts the archived data directories and runs brokers on them. */
 final class StoredDataArchive {
   private static final String HOST = "127.74.0.1";
+  private static final String RECOVERY_HOST = "127.74.0.9";
   private static final int PORT = 27390;
 
   static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -62,6 +67,27 @@ final class StoredDataArchive {
                 DatagramSocket::isBound)) {
       runBrokersUnderLock(host, dataDirectories, action);
     }
+  }
+
+  /** Runs three new brokers with what {@code cluster recover} finds, which must be everything. */
+  static void runRecoveredCluster(Path oldDirectory, Consumer<TillerClient> action) {
+    runBrokers(
+        RECOVERY_HOST,
+        Stream.of("new-1", "new-2", "new-3").map(oldDirectory::resolveSibling).toList(),
+        client -> {
+          String addresses =
+              IntStream.range(PORT, PORT + 3)
+                  .mapToObj(port -> RECOVERY_HOST + ":" + port)
+                  .collect(Collectors.joining(","));
+          Path backupDirectory = oldDirectory.resolveSibling("backup");
+          assertThat(
+                  RecoverCommandRun.recoverCluster(oldDirectory, backupDirectory, addresses)
+                      .get("shards"))
+              .isEmpty();
+          assertThat(client.getAdminClient().getClusterStatus(false).join().replicaCount())
+              .isEqualTo(3);
+          action.accept(client);
+        });
   }
 
   private static void runBrokersUnderLock(

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -123,7 +124,7 @@ class StoredDataTest {
               .atMost(StoredDataArchive.TIMEOUT)
               .ignoreExceptions()
               .untilAsserted(() -> admin.upgradeCluster().join());
-          StoredBacklog.verifyBacklog(client, manifest);
+          StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ true);
         });
   }
 
@@ -144,6 +145,63 @@ class StoredDataTest {
     assertThat(operations.openProducer("producer", 1).join())
         .extracting(ProducerSession::epoch, ProducerSession::nextSequence)
         .containsExactly(2L, nextSequence);
+  }
+
+  /** The cluster of format 2 has one replica on three brokers. */
+  @ParameterizedTest
+  @CsvSource({"2, checkpoint", "2, wal", "3, wal"})
+  void clusterIsRecoveredWholeWithThreeReplicas(int formatVersion, String dataSet)
+      throws IOException {
+    extractArchive("data-format-" + formatVersion + ".zip", directory);
+    Path clusterDirectory = directory.resolve(dataSet);
+    Properties manifest = readManifest(clusterDirectory);
+
+    StoredDataArchive.runRecoveredCluster(
+        clusterDirectory,
+        client -> {
+          LowLevelClient operations = client.getLowLevelClient();
+          verifyDescriptions(client.getAdminClient(), "", "ready");
+          assertThat(List.of(KEY, "prepared"))
+              .map(
+                  key ->
+                      new String(operations.readState("source", key).join().orElseThrow(), UTF_8))
+              .containsExactly("state 2", "prepared");
+          consumeExactly(operations, "first", "first 1", "first 2");
+          assertThat(consumeMessages(operations, "second", 3))
+              .containsSubsequence("second 1", "second 2")
+              .contains("y".repeat(2000));
+          assertThat(consumeMessages(operations, "source", 1)).hasSize(1);
+          consumeExactly(operations, "anonymous", "anonymous 1");
+          consumeExactly(operations, "ready", "x".repeat(2000), "last");
+          consumeExactly(operations, "delayed", "immediate", "earlier", "later");
+          verifyRedrive(client, null);
+          verifySplitQueue(client);
+          assertThat(operations.openProducer("producer").join().nextSequence())
+              .isEqualTo(Long.parseLong(manifest.getProperty("producer.next-sequence")));
+          if (formatVersion == 3) {
+            StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ false);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "wal"})
+  void inFlightWorkOfFormatVersion1IsRecoveredOnce(String dataSet) throws IOException {
+    extractArchive("data-format-1-in-flight.zip", directory);
+    Path dataDirectory = directory.resolve(dataSet);
+    Properties manifest = readManifest(dataDirectory);
+
+    StoredDataArchive.runRecoveredCluster(
+        dataDirectory,
+        client -> {
+          LowLevelClient operations = client.getLowLevelClient();
+          verifyFormat1Outputs(operations);
+          consumeExactly(operations, "delayed", "immediate", "earlier", "later");
+          consumeExactly(operations, "purged", "after the purge");
+          verifyRedrive(client, "failing");
+          assertThat(consumeMessages(operations, "source", 3)).contains("local2");
+          verifyFencingTokens(client, manifest);
+        });
   }
 
   private static Properties readManifest(Path dataDirectory) throws IOException {
@@ -191,15 +249,7 @@ class StoredDataTest {
 
   /** Commit 1 of the run is complete. Commit 2 and the commit of another key are in the outbox. */
   private static void verifyCommits(LowLevelClient operations, Properties manifest) {
-    for (String queue : List.of("first", "second")) {
-      String stored = queue + 1;
-      String pending = queue + 2;
-      consumeExactly(
-          operations, queue, stored.repeat(400), stored, "inline", pending.repeat(400), pending);
-    }
-    assertThat(operations.readState("source", KEY).join().orElseThrow())
-        .asString(UTF_8)
-        .isEqualTo("state 2");
+    verifyFormat1Outputs(operations);
     assertThat(
             List.of(
                 "local.lease",
@@ -209,6 +259,18 @@ class StoredDataTest {
                 "source.lease.4"))
         .map(name -> commitLease(operations, manifest.getProperty(name)).duplicate())
         .containsExactly(true, true, true, false, false);
+  }
+
+  private static void verifyFormat1Outputs(LowLevelClient operations) {
+    for (String queue : List.of("first", "second")) {
+      String stored = queue + 1;
+      String pending = queue + 2;
+      consumeExactly(
+          operations, queue, stored.repeat(400), stored, "inline", pending.repeat(400), pending);
+    }
+    assertThat(operations.readState("source", KEY).join().orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo("state 2");
   }
 
   private static void verifyFencingTokens(TillerClient client, Properties manifest) {

@@ -1,0 +1,87 @@
+package dev.tiller.cli.cluster;
+
+import dev.tiller.cli.common.Table;
+import dev.tiller.recovery.RecoveryReport;
+import dev.tiller.recovery.RecoveryReport.AffectedQueue;
+import dev.tiller.recovery.RecoveryReport.LaggingShard;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes a {@link RecoveryReport} to the operator who must accept it. */
+final class RecoveryReportText {
+  private RecoveryReportText() {}
+
+  static List<String> formatLines(RecoveryReport report, Path exportDirectory) {
+    List<String> lines = new ArrayList<>();
+    lines.add("The directories belong to cluster " + report.oldClusterId() + ".");
+    if (!report.missingBrokers().isEmpty()) {
+      lines.add("Brokers without a directory: " + String.join(", ", report.missingBrokers()));
+    }
+    report.damagedReplicas().forEach(damage -> lines.add("Not used: " + damage));
+    if (report.isExact()) {
+      lines.add("Nothing is lost or repeated: a majority of every shard's replicas survives.");
+    } else {
+      addShards(report, exportDirectory, lines);
+      addEffects(report, lines);
+    }
+    lines.add("If the directories are copies, whatever was saved after them is lost too.");
+    return lines;
+  }
+
+  private static void addShards(RecoveryReport report, Path exportDirectory, List<String> lines) {
+    if (report.rollbackEvidence() != null) {
+      lines.add("Some directories are older than others: " + report.rollbackEvidence() + ".");
+    }
+    lines.add("");
+    for (LaggingShard shard : report.shards()) {
+      String source = shard.directory() == null ? "" : " Using " + shard.directory() + ".";
+      String export =
+          shard.exported()
+              ? " An incomplete replica's messages and states are exported to "
+                  + exportDirectory
+                  + "."
+              : "";
+      lines.add("Shard %d %s.%s%s".formatted(shard.shardId(), shard.reason(), source, export));
+    }
+    lines.add("");
+  }
+
+  private static void addEffects(RecoveryReport report, List<String> lines) {
+    if (report.metadataMayBeBehind()) {
+      lines.add(
+          "The last changes of queues, settings and access tokens may be undone. Review them.");
+    }
+    if (!report.createdQueues().isEmpty()) {
+      lines.add(
+          "Queues whose names and settings are lost become: "
+              + String.join(", ", report.createdQueues()));
+    }
+    if (report.queues().isEmpty()) {
+      lines.add("No queue loses or repeats a message.");
+      return;
+    }
+    Table table = new Table().addRow("QUEUE", "MAY LOSE", "MAY REPEAT");
+    for (AffectedQueue queue : report.queues()) {
+      switch (queue.loss()) {
+        case NONE -> table.addRow(queue.name(), "nothing", "its last messages");
+        case RECENT ->
+            table.addRow(
+                queue.name(), "its last messages and commits", "its last messages and commits");
+        case WHOLE_SHARD ->
+            table.addRow(
+                queue.name(),
+                "ALL messages and states of a shard",
+                "its last messages and commits");
+      }
+    }
+    StringWriter text = new StringWriter();
+    table.printTo(new PrintWriter(text));
+    lines.addAll(text.toString().lines().toList());
+    lines.add("");
+    lines.add(
+        "A lost message has no outputs, and a repeated one has them twice. Other queues are otherwise exact.");
+  }
+}

@@ -1,0 +1,129 @@
+package dev.tiller.recovery;
+
+import com.google.common.collect.Iterables;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.InitialMetadata;
+import dev.tiller.controller.metadata.MetadataUpdate;
+import dev.tiller.controller.metadata.RecordKeys;
+import dev.tiller.controller.wire.ClusterRecord;
+import dev.tiller.controller.wire.MetadataRecord;
+import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.queue.outbox.OutboxRows;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.replication.store.Records;
+import dev.tiller.shard.Row;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Takes the newest metadata that survives, and adds the queues that only the shards know. */
+final class CatalogRepair {
+  static final String CREATED_QUEUE_PREFIX = "recovered-";
+
+  private final ClusterMetadata metadata;
+  private final long survivingVersion;
+  private final boolean isFromCache;
+  private final List<String> createdQueueNames = new ArrayList<>();
+
+  /** Chooses between the controller's rows and the newest cache of a broker. */
+  CatalogRepair(ShardPlan controller, ClusterMetadata newestCache) throws IOException {
+    List<MetadataRecord> records = new ArrayList<>();
+    ShardLayout.readShards(
+        List.of(controller),
+        shard -> shard.source,
+        (shard, rows) -> {
+          for (Row row : rows.scanTable(RecordKeys.TABLE, shard.range)) {
+            records.add(Records.parseRecord(MetadataRecord.parser(), row.value()));
+          }
+        });
+    records.sort(Comparator.comparingLong(MetadataRecord::getVersion));
+    isFromCache =
+        records.isEmpty()
+            || records.get(records.size() - 1).getVersion() < newestCache.getVersion();
+    metadata = ClusterMetadata.fromRecords(isFromCache ? newestCache.listRecords() : records);
+    survivingVersion = metadata.getVersion();
+  }
+
+  ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  List<String> getCreatedQueueNames() {
+    return createdQueueNames;
+  }
+
+  /** Reports the controller as behind if a cache or a shard has a later version than its rows. */
+  void inspectVersions(ShardLayout layout) {
+    if (isFromCache
+        || layout.getQueueShards().stream()
+            .anyMatch(shard -> shard.getRow().getMinCatalogVersion() > survivingVersion)) {
+      layout.reportLag(layout.getController(), "lacks metadata that a broker or shard knows");
+    }
+  }
+
+  /**
+   * Creates each unknown queue that the shard has rows or outputs for. Otherwise its messages would
+   * be unreachable, until a new queue got its ID.
+   */
+  void addUnknownQueues(ShardLayout layout, ShardPlan shard, RowScanner rows) {
+    for (Row row : rows.scanTable(Tables.QUEUE, QueueRowRepair.getStoredRange(shard))) {
+      addQueueIfUnknown(layout, row.key().routeKey());
+    }
+    for (Row row : rows.scanTable(Tables.OUTBOX, shard.range)) {
+      addQueueIfUnknown(layout, OutboxRows.parseValue(row.value()).readRouteKey());
+    }
+  }
+
+  /**
+   * Sets the replica count unless it is 0, and counts the numbers of the created queues as issued.
+   */
+  void finishCluster(int replicaCount) {
+    ClusterRecord.Builder cluster = metadata.getCluster().toBuilder();
+    for (int queueId :
+        Iterables.transform(
+            metadata.getQueues().values(), queue -> queue.getQueue().getQueueId())) {
+      cluster.setLastQueueNumber(
+          Math.max(cluster.getLastQueueNumber(), RouteKeys.toQueueNumber(queueId)));
+    }
+    if (replicaCount != 0 && replicaCount != cluster.getReplicaCount()) {
+      cluster.setReplicaCount(replicaCount).clearControllerReplicaCount();
+    }
+    addRecord(MetadataRecord.newBuilder().setCluster(cluster));
+  }
+
+  /** Returns the rows of the controller's shard in key order. */
+  List<Row> listRows() {
+    return metadata.listRecords().stream()
+        .map(record -> new Row(RecordKeys.getKey(record), record.toByteString()))
+        .sorted(Comparator.comparing(Row::key))
+        .toList();
+  }
+
+  private void addQueueIfUnknown(ShardLayout layout, long routeKey) {
+    int queueId = RouteKeys.getQueueId(routeKey);
+    // An earlier release has stored outputs with negative route keys.
+    if (routeKey < 0 || metadata.findQueue(queueId) != null || metadata.isDeleted(queueId)) {
+      return;
+    }
+    layout.reportLag(layout.getController(), "lacks a queue that a shard knows");
+    String name = CREATED_QUEUE_PREFIX + queueId;
+    while (metadata.findQueueByName(name) != null) {
+      name += "_";
+    }
+    QueueDescriptor.Builder queue =
+        QueueDescriptor.newBuilder()
+            .setQueueId(queueId)
+            .setName(name)
+            .setSettings(InitialMetadata.DEFAULT_QUEUE_SETTINGS);
+    addRecord(MetadataRecord.newBuilder().setQueue(QueueRecord.newBuilder().setQueue(queue)));
+    createdQueueNames.add(name);
+  }
+
+  private void addRecord(MetadataRecord.Builder record) {
+    record.setVersion(metadata.getVersion() + 1);
+    metadata.applyUpdate(new MetadataUpdate(List.of(record.build()), /* snapshot= */ false));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.tiller.recovery;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Turns the stopped data directories of one cluster into a backup, without changing them. It reads
+ * one directory at a time, and keeps them all locked until {@link #close}. See {@code
+ * docs/internals/forced-recovery.md}. Not thread-safe.
+ */
+public final class ForcedRecovery implements AutoCloseable {
+  private final List<StoppedDirectory> directories;
+  private final Survey survey;
+
+  private ForcedRecovery(List<StoppedDirectory> directories, Survey survey) {
+    this.directories = directories;
+    this.survey = survey;
+  }
+
+  /**
+   * Locks and reads the data directories that are in {@code paths} or directly inside one.
+   *
+   * @throws StorageException if a broker runs on one, or one is unreadable
+   * @throws IllegalArgumentException if they have no replica, or belong to different clusters
+   */
+  public static ForcedRecovery open(List<Path> paths, Consumer<String> progressListener)
+      throws IOException {
+    List<StoppedDirectory> directories = new ArrayList<>();
+    try {
+      for (Path path : StoppedDirectory.findDataDirectories(paths)) {
+        directories.add(new StoppedDirectory(path));
+      }
+      return new ForcedRecovery(directories, new Survey(directories, progressListener));
+    } catch (IOException | RuntimeException e) {
+      directories.forEach(StoppedDirectory::close);
+      throw e;
+    }
+  }
+
+  /**
+   * Chooses among the replicas that are not known to be damaged.
+   *
+   * @param replicaCount that of the new cluster, or 0 for the restore's default
+   * @throws DamagedReplicaException if another plan is needed
+   */
+  public RecoveryPlan createPlan(int replicaCount) throws IOException {
+    return new RecoveryPlan(survey, replicaCount);
+  }
+
+  @Override
+  public void close() {
+    directories.forEach(StoppedDirectory::close);
+  }
+}

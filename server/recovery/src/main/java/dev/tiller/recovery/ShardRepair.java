@@ -1,0 +1,77 @@
+package dev.tiller.recovery;
+
+import dev.tiller.queue.idempotency.IdempotencyTables;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** Gives one queue shard's rows as they go into the backup. Tables without a rule are unchanged. */
+final class ShardRepair {
+  private final ShardLayout layout;
+  private final ShardPlan shard;
+  private final MessageGaps gaps;
+  private final RowScanner rows;
+
+  /** Null if the stored rows are right. */
+  private final @Nullable NavigableMap<Long, QueueRow.Builder> queueRows;
+
+  ShardRepair(ShardLayout layout, ShardPlan shard, RowScanner storedRows) {
+    this.layout = layout;
+    this.shard = shard;
+    gaps =
+        shard.source != null && shard.source.isIncomplete()
+            ? MessageGaps.findGaps(storedRows, shard.range)
+            : MessageGaps.NONE;
+    rows = gaps.closeGaps(storedRows);
+    queueRows =
+        layout.getQueueShards().stream().anyMatch(ShardPlan::needsRecount)
+            ? QueueRowRepair.rebuildRows(shard, rows)
+            : null;
+  }
+
+  Iterable<Row> scanTable(int table) {
+    if (table == IdempotencyTables.QUEUES.id()) {
+      return QueueRowRepair.readHorizons(shard, rows);
+    }
+    return switch (table) {
+      case Tables.SHARD -> repairShardRow();
+      case Tables.QUEUE ->
+          queueRows == null ? rows.scanTable(table, shard.range) : encodeRows(queueRows);
+      case Tables.OUTBOX ->
+          TransferRepair.repairOutbox(
+              shard, rows, key -> shard.range.contains(key.routeKey()) && !gaps.hasGap(key));
+      case Tables.WATERMARK -> TransferRepair.repairWatermarks(layout, shard, rows);
+      case Tables.EARLIER_WATERMARKS -> List.of();
+      default -> rows.scanTable(table, shard.range);
+    };
+  }
+
+  private List<Row> repairShardRow() {
+    ShardRow.Builder row =
+        shard.storedRow == null ? ShardMetadata.createFirstRow() : shard.storedRow.toBuilder();
+    TransferRepair.raisePositions(shard, row);
+    if (queueRows != null) {
+      row.setParkedKeyCount(
+          queueRows.values().stream().mapToLong(QueueRow.Builder::getParkedKeyCount).sum());
+    }
+    return List.of(
+        new Row(ShardMetadata.getRowKey(shard.range.start()), row.build().toByteString()));
+  }
+
+  private static List<Row> encodeRows(Map<Long, QueueRow.Builder> queues) {
+    return queues.entrySet().stream()
+        .map(
+            entry ->
+                new Row(
+                    RowKey.of(Tables.QUEUE, entry.getKey()),
+                    entry.getValue().build().toByteString()))
+        .toList();
+  }
+}

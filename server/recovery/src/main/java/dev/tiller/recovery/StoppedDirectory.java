@@ -1,0 +1,106 @@
+package dev.tiller.recovery;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.controller.metadata.RecordKeys;
+import dev.tiller.controller.wire.SavedMembership;
+import dev.tiller.replication.recovery.StoppedBroker;
+import dev.tiller.replication.recovery.StoppedReplica;
+import dev.tiller.replication.recovery.StoppedRows;
+import dev.tiller.replication.store.Records;
+import dev.tiller.storage.DataDirectory;
+import dev.tiller.storage.StorageException;
+import dev.tiller.storage.file.FileSystem;
+import dev.tiller.transport.buffer.MalformedBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A data directory that no broker can open until {@link #close}. */
+final class StoppedDirectory implements BrokerData, AutoCloseable {
+  private final Path path;
+  private final DataDirectory directory;
+  private @Nullable StoppedBroker broker;
+
+  StoppedDirectory(Path path) {
+    this.path = path;
+    directory = DataDirectory.openReadOnly(path);
+  }
+
+  /** Returns the distinct data directories that are in {@code paths} or directly inside one. */
+  static List<Path> findDataDirectories(List<Path> paths) throws IOException {
+    Map<Path, Path> directoriesByRealPath = new LinkedHashMap<>();
+    for (Path path : paths) {
+      if (!Files.isDirectory(path)) {
+        throw new IllegalArgumentException(path + " is not a directory");
+      }
+      try (Stream<Path> entries =
+          DataDirectory.hasStore(path) ? Stream.of(path) : Files.list(path)) {
+        for (Path entry : entries.filter(DataDirectory::hasStore).sorted().toList()) {
+          directoriesByRealPath.putIfAbsent(entry.toRealPath(), entry);
+        }
+      }
+    }
+    if (directoriesByRealPath.isEmpty()) {
+      throw new IllegalArgumentException("found no data directory in " + paths);
+    }
+    return List.copyOf(directoriesByRealPath.values());
+  }
+
+  @Override
+  public SavedMembership readMembership() {
+    ByteString record = openBroker().getLocalRecord(RecordKeys.MEMBERSHIP_RECORD_NAME);
+    return record == null
+        ? SavedMembership.getDefaultInstance()
+        : Records.parseRecord(SavedMembership.parser(), record);
+  }
+
+  @Override
+  public List<StoppedReplica> listReplicas() {
+    return openBroker().listReplicas();
+  }
+
+  @Override
+  public Content readContent(int shardId) {
+    StoppedRows rows = openBroker().readRows(shardId);
+    return new Content(rows.getSplits(), rows::scanTable);
+  }
+
+  @Override
+  public void releaseResources() {
+    if (broker != null) {
+      broker.close();
+      broker = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    releaseResources();
+    directory.close();
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  private StoppedBroker openBroker() {
+    if (broker == null) {
+      try {
+        FileSystem walFiles = directory.openReadOnlyWalFileSystem();
+        broker = new StoppedBroker(directory.openReadOnlyStore(), walFiles);
+      } catch (StorageException | MalformedBufferException e) {
+        throw new StorageException(
+            "cannot read %s: %s; to recover without it, leave it out"
+                .formatted(path, e.getMessage()),
+            e);
+      }
+    }
+    return broker;
+  }
+}
