@@ -24,6 +24,11 @@ class Driver:
                 self.producer.send(**message | {"body": b64decode(message["body"])})
             )
 
+    def send_idempotent(self, message, idempotency_key):
+        fields = message | {"body": b64decode(message["body"])}
+        receipt = self.client.send_idempotent(**fields, idempotency_key=idempotency_key)
+        return [receipt.message_id, receipt.duplicate]
+
     def flush(self):
         self.producer.flush()
         errors = [future.exception(timeout=0) for future in self.futures]

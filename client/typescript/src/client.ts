@@ -3,11 +3,17 @@ import { isGeneratorFunction } from "node:util/types";
 import { Closeable } from "./closeable.js";
 import { MAX_TIMEOUT_MS } from "./condition.js";
 import { checkOptionNames, checkRange, StaleTicketError, TillerError } from "./errors.js";
-import { decodeState } from "./messages.js";
+import {
+  addIdempotency,
+  type IdempotentReceipt,
+  type IdempotentSendOptions,
+} from "./idempotent.js";
+import { checkLimits } from "./limits.js";
+import { type Content, decodeState, encodeMessage, type SendOptions } from "./messages.js";
 import { NamedProducer, Producer, type ProducerSettings } from "./producer.js";
 import { retryRequest } from "./retry.js";
 import { AnonymousSession, EpochSession, type OpenReply } from "./session.js";
-import type { TraceHeaders } from "./tracing.js";
+import { addTraceContext, type TraceHeaders } from "./tracing.js";
 import type { Handler } from "./transaction.js";
 import { formatPath, REQUEST_TIMEOUT_MS, Transport } from "./transport.js";
 import { Worker, type WorkerOptions } from "./worker.js";
@@ -75,6 +81,38 @@ export class Client extends Closeable {
     const producer = new NamedProducer(new EpochSession(this.transport, reply), this.settings);
     this.producers.add(producer);
     return producer;
+  }
+
+  /**
+   * Saves a message, unless the queue has saved one with the same `key` and `idempotencyKey` within
+   * its window. Rejects with CONFLICT if that message had other content.
+   */
+  async sendIdempotent(
+    queue: string,
+    key: string | null,
+    body: Content,
+    { idempotencyKey, createdAtMs, ...sendOptions }: IdempotentSendOptions,
+  ): Promise<IdempotentReceipt> {
+    this.requireOpen();
+    const { traceContext, sendTimeoutMs } = this.settings;
+    const options: SendOptions | undefined = traceContext
+      ? addTraceContext(sendOptions, traceContext())
+      : sendOptions;
+    const message = encodeMessage(queue, key, body, options);
+    checkLimits(queue, key, body, options);
+    const content = addIdempotency(message, idempotencyKey, createdAtMs);
+    const path = formatPath("queues", queue, "messages");
+    const reply = await retryRequest(
+      (timeoutMs) =>
+        this.transport.sendRequest<{ message_id: string; duplicate: boolean }>(
+          "POST",
+          path,
+          content,
+          timeoutMs,
+        ),
+      { deadline: performance.now() + sendTimeoutMs, signal: this.aborter.signal },
+    );
+    return { messageId: reply.message_id, duplicate: reply.duplicate };
   }
 
   /** Calls `handler` for the messages of `queue`. The worker keeps the process alive. */

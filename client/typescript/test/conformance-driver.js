@@ -61,6 +61,11 @@ const commands = {
       outcomes.push(saved.then(() => "SAVED", getErrorCode));
     }
   },
+  async send_idempotent({ message: { queue, key, body, headers }, idempotency_key }) {
+    const options = { headers, idempotencyKey: idempotency_key };
+    const receipt = await client.sendIdempotent(queue, key, Buffer.from(body, "base64"), options);
+    return [receipt.messageId, receipt.duplicate];
+  },
   async flush() {
     await producer.flush();
     return Promise.all(outcomes.splice(0));

@@ -2,6 +2,7 @@
 
 from ._client import Client
 from ._errors import ErrorCode, TillerError
+from ._idempotent import IdempotentReceipt
 from ._messages import Message
 from ._producer import NamedProducer, Producer
 from ._transaction import Handler, Transaction
@@ -11,6 +12,7 @@ __all__ = [
     "Client",
     "ErrorCode",
     "Handler",
+    "IdempotentReceipt",
     "Message",
     "NamedProducer",
     "Producer",

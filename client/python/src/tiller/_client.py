@@ -6,7 +6,7 @@ import signal
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,13 +14,15 @@ from typing import Any
 
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
-from ._messages import JsonObject, decode_content, encode_json, to_milliseconds
+from ._idempotent import IdempotentReceipt, add_idempotency
+from ._limits import check_limits
+from ._messages import JsonObject, decode_content, encode_json, encode_message, to_milliseconds
 from ._process import ProcessLocal
 from ._producer import NamedProducer, Producer, ProducerSettings
 from ._retry import retry_request
 from ._run import CommitListener, ErrorListener, RunOptions
 from ._session import AnonymousSession, Session
-from ._tracing import TraceContext
+from ._tracing import TraceContext, add_trace_context
 from ._transaction import Handler
 from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
 from ._worker import MAX_RECEIVE_COUNT, Worker
@@ -104,6 +106,41 @@ class Client(Closeable):
         producer = NamedProducer(session, self._settings)
         self._resources.producers.add(producer)
         return producer
+
+    def send_idempotent(
+        self,
+        queue: str,
+        key: str | None,
+        body: bytes | str,
+        *,
+        idempotency_key: str,
+        created_at: float | None = None,
+        headers: Mapping[str, str] | None = None,
+        delay: float = 0,
+    ) -> IdempotentReceipt:
+        """Saves a message, unless the queue has saved one with the same two keys within its window.
+
+        Raises CONFLICT if that message had other content.
+
+        Args:
+            created_at: A time that is equal in all repeats, as from `time.time`; by default now.
+                With it, a repeat after the window raises IDEMPOTENCY_KEY_EXPIRED instead of storing
+                a second copy.
+        """
+        self._require_open()
+        if self._settings.trace_context:
+            headers = add_trace_context(headers, self._settings.trace_context())
+        message = encode_message(queue, key, body, headers, delay)
+        check_limits(queue, key, body, headers, delay)
+        attempt = partial(
+            self._resources.transport.send_request,
+            "POST",
+            format_path("queues", queue, "messages"),
+            add_idempotency(message, idempotency_key, created_at),
+        )
+        deadline = time.monotonic() + self._settings.send_timeout
+        reply = retry_request(attempt, deadline, self._resources.closed)
+        return IdempotentReceipt(reply["message_id"], reply["duplicate"])
 
     def start_worker(
         self,

@@ -1,5 +1,7 @@
 package dev.tiller.cli.message;
 
+import dev.tiller.client.IdempotentReceipt;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.cli.common.AttachedValueParser;
@@ -33,6 +35,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  tiller send dispatch --key container-17 'pick up at 9'",
       "  tiller send dispatch --body-file order.bin --delay 5m -H trace=7f3a",
+      "  tiller send billing --key customer-7 --idempotency-key invoice-4711 'EUR 90'",
       "  tiller send dispatch --jsonl orders.jsonl",
       "  tiller send --jsonl orders.jsonl --producer import-1 --first-sequence 1"
     })
@@ -67,6 +70,20 @@ public final class SendCommand extends ClientCommand {
       converter = Durations.class,
       description = "Deliver the message only after this time.")
   private Duration delay = Duration.ZERO;
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "TEXT",
+      description = "Store nothing if the queue has recently had a message with this and the same --key.")
+  private @Nullable String idempotencyKey;
+
+  @Option(
+      names = "--created-at",
+      paramLabel = "TIME",
+      description =
+          "With --idempotency-key, a time that is equal in all repeats, such as 2027-01-09T12:00:00Z."
+              + " A repeat after the queue's window is then refused instead of stored.")
+  private @Nullable Instant createdAt;
 
   @Option(
       names = "--body-file",
@@ -111,6 +128,14 @@ public final class SendCommand extends ClientCommand {
   @Override
   protected void runCommand(TillerClient client) throws IOException {
     checkArguments();
+    if (idempotencyKey != null) {
+      IdempotentReceipt receipt =
+          client.sendIdempotent(createMessage(), idempotencyKey, createdAt).join();
+      printResult(
+          receipt,
+          (receipt.duplicate() ? "Already saved as message " : "Saved as message ") + receipt.messageId() + ".");
+      return;
+    }
     QueueLookups lookups = new QueueLookups(client);
     if (jsonLinesFile != null && InputFiles.isRereadable(jsonLinesFile)) {
       validateLines(jsonLinesFile, lookups);
@@ -144,6 +169,9 @@ public final class SendCommand extends ClientCommand {
     }
     if (jsonLinesFile != null && (key != null || !headers.isEmpty() || !delay.isZero())) {
       throw createUsageError("With --jsonl, put --key, --header and --delay into the lines");
+    }
+    if (idempotencyKey == null ? createdAt != null : jsonLinesFile != null || producerName != null) {
+      throw createUsageError("--created-at needs --idempotency-key, which excludes --jsonl and --producer");
     }
     if ((firstSequence != null || previousEpoch != 0) && producerName == null) {
       throw createUsageError("--first-sequence and --previous-epoch need --producer");

@@ -1,5 +1,6 @@
 package dev.tiller.gateway;
 
+import dev.tiller.gateway.api.IdempotentSendApi;
 import dev.tiller.gateway.api.AdminApi;
 import dev.tiller.gateway.api.ClusterApi;
 import dev.tiller.gateway.api.MessageApi;
@@ -166,6 +167,7 @@ public final class Gateway implements AutoCloseable {
     router.route().handler(new UriGuard());
     ApiRouter api = new ApiRouter(router, clients, verifier, requestPool);
     MessageApi.addRoutes(api);
+    IdempotentSendApi.addRoutes(api);
     ProducerApi.addRoutes(api);
     AdminApi.addRoutes(api);
     RankingApi.addRoutes(api);

@@ -1,5 +1,6 @@
 package dev.tiller.cli;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -63,6 +64,19 @@ class EverydayCommandsTest {
     assertThat(runFailing("queue delete catalog")).contains("--yes");
     runJson("queue delete catalog --yes");
     assertThat(runFailing("queue show catalog")).contains("QUEUE_NOT_FOUND");
+  }
+
+  @Test
+  void repeatedIdempotentSendStoresOneMessage() throws IOException {
+    runJson("queue create invoices --idempotency-window 2h");
+    String send = "send invoices 90 --idempotency-key invoice-1 --created-at " + Instant.now();
+
+    String messageId = runJson(send).get("message_id").asText();
+
+    assertThat(runCommand(send).output()).contains("Already saved as message " + messageId);
+    assertThat(runFailing(send.replace(" 90 ", " 91 "))).contains("CONFLICT");
+    assertThat(runCommand("queue show invoices").output()).containsPattern("window: +2h");
+    assertThat(runJson("queue show invoices").get("stored_total").asInt()).isOne();
   }
 
   @Test

@@ -42,6 +42,12 @@ public final class JsonInput {
     T parseFields(JsonInput input) throws IOException;
   }
 
+  /** Reads the fields of a message's object that are not part of the message. */
+  public interface ExtraFields {
+    /** Reads the value of {@code field}, or throws an error that also lists {@code otherFields}. */
+    void readField(JsonInput input, String field, String otherFields) throws IOException;
+  }
+
   /** Creates parsers that refuse repeated fields and unreasonably long strings. */
   public static final JsonFactory FACTORY =
       new BoundedJsonFactory(
@@ -288,6 +294,15 @@ public final class JsonInput {
 
   /** Reads the rest of a message's object, which without a queue goes to {@code defaultQueue}. */
   public Message readMessage(@Nullable String defaultQueue) throws IOException {
+    return readMessage(
+        defaultQueue,
+        (input, field, otherFields) -> {
+          throw input.createUnknownFieldError(otherFields);
+        });
+  }
+
+  /** Does the same for an object that may have other fields. */
+  public Message readMessage(@Nullable String defaultQueue, ExtraFields extraFields) throws IOException {
     String queue = defaultQueue;
     String key = null;
     List<byte[]> bodies = new ArrayList<>(1);
@@ -302,7 +317,7 @@ public final class JsonInput {
         case "headers" -> headers = readHeaders();
         case "delay_ms" -> delay = readMilliseconds();
         default ->
-            throw createUnknownFieldError("queue, key, body, body_base64, headers, delay_ms");
+            extraFields.readField(this, field, "queue, key, body, body_base64, headers, delay_ms");
       }
     }
     if (queue == null) {

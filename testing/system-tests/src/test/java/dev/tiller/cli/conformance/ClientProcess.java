@@ -67,6 +67,11 @@ final class ClientProcess implements AutoCloseable {
     return executeCommand("flush", Map.of());
   }
 
+  /** Returns the message ID and whether it is a duplicate, or the error code. */
+  List<String> sendIdempotent(Input message, String idempotencyKey) {
+    return executeCommand("send_idempotent", Map.of("message", message, "idempotency_key", idempotencyKey));
+  }
+
   List<String> sendMessages(Input... messages) {
     startSends(List.of(messages));
     return flushSends();

@@ -1,5 +1,7 @@
 package dev.tiller.cli.conformance;
 
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.IdempotentReceipt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -66,8 +68,14 @@ final class JavaDriver {
       }
       case "send" -> {
         for (JsonNode message : arguments.get("messages")) {
-          sendMessage(message);
+          sendMessage(parseMessage(message));
         }
+      }
+      case "send_idempotent" -> {
+        IdempotentReceipt receipt =
+            ClientContext.awaitResult(
+                client.sendIdempotent(parseMessage(arguments.get("message")), arguments.get("idempotency_key").asText()));
+        return List.of(receipt.messageId(), receipt.duplicate());
       }
       case "flush" -> {
         producer.flush().join();
@@ -88,7 +96,7 @@ final class JavaDriver {
     return List.of();
   }
 
-  private void sendMessage(JsonNode fields) throws IOException {
+  private static Message parseMessage(JsonNode fields) throws IOException {
     Message message =
         Message.of(
             fields.get("queue").asText(),
@@ -97,6 +105,10 @@ final class JavaDriver {
     for (Map.Entry<String, JsonNode> header : fields.get("headers").properties()) {
       message = message.withHeader(header.getKey(), header.getValue().asText());
     }
+    return message;
+  }
+
+  private void sendMessage(Message message) {
     outcomes.add(
         producer
             .send(message)

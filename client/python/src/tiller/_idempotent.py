@@ -1,0 +1,26 @@
+"""Sends that need no producer."""
+
+import time
+from dataclasses import dataclass
+
+from ._messages import encode_json, encode_text, to_milliseconds
+
+
+@dataclass(frozen=True, slots=True)
+class IdempotentReceipt:
+    """Confirms that the message of an idempotent send is saved."""
+
+    message_id: str
+    """The ID that its deliveries have."""
+    duplicate: bool
+    """An earlier attempt or call had stored the message. It is still stored only once."""
+
+
+def add_idempotency(message: bytes, idempotency_key: str, created_at: float | None) -> bytes:
+    """Adds the fields of an idempotent send to the JSON object `message`."""
+    if not isinstance(idempotency_key, str):
+        raise TypeError(f"idempotency_key is {idempotency_key!r:.200} but must be a string")
+    encode_text(idempotency_key)
+    created_at_ms = to_milliseconds(time.time() if created_at is None else created_at)
+    fields = encode_json({"idempotency_key": idempotency_key, "created_at_ms": created_at_ms})
+    return fields[:-1] + b"," + message[1:]

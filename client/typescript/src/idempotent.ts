@@ -1,0 +1,30 @@
+import { checkRange } from "./errors.js";
+import { checkText, type SendOptions } from "./messages.js";
+
+export interface IdempotentSendOptions extends SendOptions {
+  /** 1 to 256 bytes of UTF-8. */
+  idempotencyKey: string;
+  /**
+   * A time that is equal in all repeats, in milliseconds since 1970. The default is now. With it, a
+   * repeat after the queue's window gets IDEMPOTENCY_KEY_EXPIRED instead of storing a second copy.
+   */
+  createdAtMs?: number;
+}
+
+/** Confirms that the message of an idempotent send is saved. */
+export interface IdempotentReceipt {
+  /** The ID that its deliveries have. */
+  readonly messageId: string;
+  /** An earlier attempt or call had stored the message. It is still stored only once. */
+  readonly duplicate: boolean;
+}
+
+/** Adds the fields of an idempotent send to the JSON object `message`. */
+export function addIdempotency(message: string, key: string, createdAtMs = Date.now()): string {
+  if (typeof key !== "string") {
+    throw new TypeError(`idempotencyKey has the type ${typeof key} but must be a string`);
+  }
+  checkText("idempotencyKey", key);
+  const time = checkRange("createdAtMs", createdAtMs, 1, Number.MAX_SAFE_INTEGER);
+  return `{"idempotency_key":${JSON.stringify(key)},"created_at_ms":${time},${message.slice(1)}`;
+}

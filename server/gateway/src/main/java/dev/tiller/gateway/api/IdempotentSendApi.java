@@ -1,0 +1,66 @@
+package dev.tiller.gateway.api;
+
+import static io.vertx.core.http.HttpMethod.POST;
+
+import dev.tiller.client.Message;
+import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.IdempotentMessage;
+import dev.tiller.gateway.http.ApiRequest;
+import dev.tiller.gateway.http.ApiRouter;
+import dev.tiller.gateway.json.JsonInput;
+import dev.tiller.gateway.json.JsonOutput;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of sends that need no producer. */
+public final class IdempotentSendApi {
+  private IdempotentSendApi() {}
+
+  public static void addRoutes(ApiRouter api) {
+    api.addRoute(
+        POST,
+        "/v1/queues/:queue/messages",
+        request -> sendMessage(request, request.getPathParameter("queue")));
+  }
+
+  private static CompletableFuture<?> sendMessage(ApiRequest request, String queue)
+      throws IOException {
+    IdempotentMessage message = request.parseBody(input -> parseMessage(input, queue));
+    return ClientGroup.sendIdempotent(request.getClient(), List.of(message))
+        .thenApply(
+            receipts ->
+                JsonOutput.createObject()
+                    .put("message_id", receipts.get(0).messageId())
+                    .put("duplicate", receipts.get(0).duplicate()));
+  }
+
+  private static IdempotentMessage parseMessage(JsonInput input, String queue) throws IOException {
+    IdempotencyFields fields = new IdempotencyFields();
+    Message message = input.readMessage(queue, fields);
+    if (!message.queue().equals(queue)) {
+      throw input.createError("the body and the path name different destinations");
+    }
+    if (fields.idempotencyKey == null) {
+      throw input.createError("\"idempotency_key\" is required; a producer can send without one");
+    }
+    return new IdempotentMessage(message, fields.idempotencyKey, fields.createdAt);
+  }
+
+  private static final class IdempotencyFields implements JsonInput.ExtraFields {
+    @Nullable String idempotencyKey;
+    @Nullable Instant createdAt;
+
+    @Override
+    public void readField(JsonInput input, String field, String otherFields) throws IOException {
+      switch (field) {
+        case "idempotency_key" -> idempotencyKey = input.readText();
+        case "created_at_ms" -> createdAt = Instant.ofEpochMilli(input.readLong());
+        default ->
+            throw input.createUnknownFieldError(otherFields + ", idempotency_key, created_at_ms");
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.tiller.cli.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tiller.cli.http.HttpCaller.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HttpIdempotentSendTest extends HttpFixture {
+  private static final String MESSAGE = "{'key':'k','body':'order','idempotency_key':'order-1'}";
+
+  @Test
+  void concurrentRepeatsThroughAllBrokersStoreOneMessage() {
+    List<JsonNode> receipts =
+        IntStream.range(0, 12)
+            .mapToObj(
+                index ->
+                    HttpCaller.forBroker(cluster.getBroker(index % cluster.getBrokers().size()))
+                        .sendRequest("POST", queuePath + "/messages", MESSAGE))
+            .toList()
+            .stream()
+            .map(reply -> reply.await().expectSuccess())
+            .toList();
+
+    JsonNode delivery = receiveMessage();
+    assertThat(receipts).filteredOn(receipt -> !receipt.get("duplicate").asBoolean()).hasSize(1);
+    assertThat(receipts)
+        .map(receipt -> receipt.get("message_id"))
+        .containsOnly(delivery.get("message_id"));
+    postMessage(MESSAGE.replace("'order'", "'other'")).expectProblem(409, "CONFLICT");
+    assertThat(readQueueField("stored_total")).isOne();
+  }
+
+  @Test
+  void repeatWithItsCreationTimeIsRefusedAfterTheWindow() {
+    http.sendGuarded("PUT", queuePath, "{'idempotency_window_ms':1000}").expectSuccess();
+    String message = MESSAGE.replace("}", ",'created_at_ms':" + System.currentTimeMillis() + "}");
+    postMessage(message).expectSuccess();
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> postMessage(message).status() != 200);
+
+    postMessage(message).expectProblem(409, "IDEMPOTENCY_KEY_EXPIRED");
+    assertThat(readQueueField("idempotency_window_ms")).isEqualTo(1000);
+    assertThat(readQueueField("stored_total")).isOne();
+  }
+
+  @Test
+  void invalidSendsAreRefused() {
+    for (String fields :
+        List.of(
+            "'key':'k'",
+            "'idempotency_key':''",
+            "'idempotency_key':'" + "a".repeat(257) + "'",
+            "'idempotency_key':'a','created_at_ms':-1",
+            "'idempotency_key':'a','created_at_ms':9000000000000",
+            "'idempotency_key':'a','queue':'other'",
+            "'idempotency_key':'a','created_at':1")) {
+      postMessage("{'body':'order'," + fields + "}").expectProblem(400, "INVALID_REQUEST");
+    }
+    http.post(queuePath + "-absent/messages", MESSAGE).expectProblem(404, "QUEUE_NOT_FOUND");
+    http.sendGuarded("PUT", queuePath, "{'idempotency_window_ms':999}")
+        .expectProblem(400, "INVALID_REQUEST");
+    assertThat(readQueueField("stored_total")).isZero();
+  }
+
+  @Test
+  void sendFollowsAQueueThatWasCreatedAgain() {
+    postMessage(MESSAGE).expectSuccess();
+    HttpCaller.forBroker(cluster.getBroker(1)).sendGuarded("DELETE", queuePath, "").expectSuccess();
+    HttpCaller.forBroker(cluster.getBroker(1)).put(queuePath, "").expectSuccess();
+
+    assertThat(postMessage(MESSAGE).expectSuccess().get("duplicate").asBoolean()).isFalse();
+    assertThat(readQueueField("stored_total")).isOne();
+  }
+
+  private Reply postMessage(String body) {
+    return http.post(queuePath + "/messages", body);
+  }
+}
