@@ -1,13 +1,12 @@
 package dev.tiller.cli.message;
 
-import dev.tiller.client.IdempotentReceipt;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.cli.common.AttachedValueParser;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
 import dev.tiller.cli.common.InputFiles;
+import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.Producer;
@@ -18,6 +17,7 @@ import dev.tiller.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -74,7 +74,8 @@ public final class SendCommand extends ClientCommand {
   @Option(
       names = "--idempotency-key",
       paramLabel = "TEXT",
-      description = "Store nothing if the queue has recently had a message with this and the same --key.")
+      description =
+          "Store nothing if the queue has recently had a message with this and the same --key.")
   private @Nullable String idempotencyKey;
 
   @Option(
@@ -133,7 +134,9 @@ public final class SendCommand extends ClientCommand {
           client.sendIdempotent(createMessage(), idempotencyKey, createdAt).join();
       printResult(
           receipt,
-          (receipt.duplicate() ? "Already saved as message " : "Saved as message ") + receipt.messageId() + ".");
+          (receipt.duplicate() ? "Already saved as message " : "Saved as message ")
+              + receipt.messageId()
+              + ".");
       return;
     }
     QueueLookups lookups = new QueueLookups(client);
@@ -170,8 +173,11 @@ public final class SendCommand extends ClientCommand {
     if (jsonLinesFile != null && (key != null || !headers.isEmpty() || !delay.isZero())) {
       throw createUsageError("With --jsonl, put --key, --header and --delay into the lines");
     }
-    if (idempotencyKey == null ? createdAt != null : jsonLinesFile != null || producerName != null) {
-      throw createUsageError("--created-at needs --idempotency-key, which excludes --jsonl and --producer");
+    if (idempotencyKey == null
+        ? createdAt != null
+        : jsonLinesFile != null || producerName != null) {
+      throw createUsageError(
+          "--created-at needs --idempotency-key, which excludes --jsonl and --producer");
     }
     if ((firstSequence != null || previousEpoch != 0) && producerName == null) {
       throw createUsageError("--first-sequence and --previous-epoch need --producer");

@@ -1,8 +1,8 @@
 package dev.tiller.gateway;
 
-import dev.tiller.gateway.api.IdempotentSendApi;
 import dev.tiller.gateway.api.AdminApi;
 import dev.tiller.gateway.api.ClusterApi;
+import dev.tiller.gateway.api.IdempotentSendApi;
 import dev.tiller.gateway.api.MessageApi;
 import dev.tiller.gateway.api.ProducerApi;
 import dev.tiller.gateway.api.RankingApi;

@@ -302,7 +302,8 @@ public final class JsonInput {
   }
 
   /** Does the same for an object that may have other fields. */
-  public Message readMessage(@Nullable String defaultQueue, ExtraFields extraFields) throws IOException {
+  public Message readMessage(@Nullable String defaultQueue, ExtraFields extraFields)
+      throws IOException {
     String queue = defaultQueue;
     String key = null;
     List<byte[]> bodies = new ArrayList<>(1);

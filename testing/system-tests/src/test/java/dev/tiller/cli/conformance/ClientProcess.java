@@ -69,7 +69,8 @@ final class ClientProcess implements AutoCloseable {
 
   /** Returns the message ID and whether it is a duplicate, or the error code. */
   List<String> sendIdempotent(Input message, String idempotencyKey) {
-    return executeCommand("send_idempotent", Map.of("message", message, "idempotency_key", idempotencyKey));
+    return executeCommand(
+        "send_idempotent", Map.of("message", message, "idempotency_key", idempotencyKey));
   }
 
   List<String> sendMessages(Input... messages) {

@@ -165,7 +165,9 @@ class ConformanceTest {
               .containsExactly("CONFLICT");
           assertThat(driver.sendIdempotent(queue.createInput("k", "b"), ""))
               .containsExactly("INVALID_REQUEST");
-          assertThat(queue.peekMessages("k")).map(StoredMessage::messageId).containsExactly(first.get(0));
+          assertThat(queue.peekMessages("k"))
+              .map(StoredMessage::messageId)
+              .containsExactly(first.get(0));
         });
   }
 
@@ -174,7 +176,8 @@ class ConformanceTest {
     runThroughProxy(
         TIMEOUT,
         (driver, proxy, queue) -> {
-          proxy.setActions("/messages", FaultyProxy.Action.DROP_RESPONSE, FaultyProxy.Action.FORWARD);
+          proxy.setActions(
+              "/messages", FaultyProxy.Action.DROP_RESPONSE, FaultyProxy.Action.FORWARD);
           assertThat(driver.sendIdempotent(queue.createInput("k", "a"), "order")).endsWith("true");
           assertThat(queue.peekBodies("k")).containsExactly("a");
         });

@@ -1,11 +1,10 @@
 package dev.tiller.cli.conformance;
 
-import dev.tiller.client.internal.ClientContext;
-import dev.tiller.client.IdempotentReceipt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.Producer;
@@ -14,6 +13,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.TraceContextInterceptor;
 import dev.tiller.client.Transaction;
+import dev.tiller.client.internal.ClientContext;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -74,7 +74,9 @@ final class JavaDriver {
       case "send_idempotent" -> {
         IdempotentReceipt receipt =
             ClientContext.awaitResult(
-                client.sendIdempotent(parseMessage(arguments.get("message")), arguments.get("idempotency_key").asText()));
+                client.sendIdempotent(
+                    parseMessage(arguments.get("message")),
+                    arguments.get("idempotency_key").asText()));
         return List.of(receipt.messageId(), receipt.duplicate());
       }
       case "flush" -> {
