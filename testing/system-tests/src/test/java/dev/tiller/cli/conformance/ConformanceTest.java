@@ -3,59 +3,26 @@ package dev.tiller.cli.conformance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.SharedCluster;
 import dev.tiller.client.ReceiveOptions;
-import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.StoredMessage;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The behavior that every client library must have. Each test runs its languages concurrently. */
-@ExtendWith(SharedCluster.class)
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ConformanceTest {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+class ConformanceTest extends ConformanceFixture {
   private static final QueueOptions SHORT_LEASE =
       QueueOptions.DEFAULT.withLeaseDuration(Duration.ofSeconds(2));
-  private static final Map<Language, ClientProcess> DRIVERS = new ConcurrentHashMap<>();
-  private static LocalCluster cluster;
-  private static TillerClient observer;
-
-  private interface ProxyScenario {
-    void runScenario(ClientProcess driver, FaultyProxy proxy, TestQueue queue);
-  }
-
-  @BeforeAll
-  static void connectObserver(LocalCluster sharedCluster) {
-    cluster = sharedCluster;
-    observer = cluster.createClientBuilder().requestTimeout(TIMEOUT).build();
-  }
-
-  @AfterAll
-  static void closeDrivers() {
-    DRIVERS.values().forEach(ClientProcess::close);
-    observer.close();
-  }
 
   @Test
   void pipelineHasExactResultsWhenABrokerAndAWorkerAreKilled() {
@@ -152,38 +119,6 @@ class ConformanceTest {
   }
 
   @Test
-  void idempotentSendIsStoredOnce() {
-    runInAllLanguages(
-        driver -> {
-          TestQueue queue = createQueue();
-          String idempotencyKey = "ü/\"\\ 🚢";
-          List<String> first = driver.sendIdempotent(queue.createInput("k", "a"), idempotencyKey);
-          assertThat(first).endsWith("false");
-          assertThat(driver.sendIdempotent(queue.createInput("k", "a"), idempotencyKey))
-              .containsExactly(first.get(0), "true");
-          assertThat(driver.sendIdempotent(queue.createInput("k", "b"), idempotencyKey))
-              .containsExactly("CONFLICT");
-          assertThat(driver.sendIdempotent(queue.createInput("k", "b"), ""))
-              .containsExactly("INVALID_REQUEST");
-          assertThat(queue.peekMessages("k"))
-              .map(StoredMessage::messageId)
-              .containsExactly(first.get(0));
-        });
-  }
-
-  @Test
-  void idempotentSendWhoseResponseIsLostIsStoredOnce() {
-    runThroughProxy(
-        TIMEOUT,
-        (driver, proxy, queue) -> {
-          proxy.setActions(
-              "/messages", FaultyProxy.Action.DROP_RESPONSE, FaultyProxy.Action.FORWARD);
-          assertThat(driver.sendIdempotent(queue.createInput("k", "a"), "order")).endsWith("true");
-          assertThat(queue.peekBodies("k")).containsExactly("a");
-        });
-  }
-
-  @Test
   void namedProducerStopsAtAFailedSendAndResumes() {
     runInAllLanguages(
         driver -> {
@@ -274,7 +209,7 @@ class ConformanceTest {
   }
 
   /** Returns how long before a handler of 1 s a last attempt was committed. */
-  private static long measureLeadOfLastAttemptMs(ClientProcess driver) {
+  private long measureLeadOfLastAttemptMs(ClientProcess driver) {
     TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(2));
     TestQueue output = createQueue();
     driver.sendMessages(input.createInput("expired", ""));
@@ -570,60 +505,5 @@ class ConformanceTest {
           assertThat(driver.sendMessages(queue.createInput("k", "b"))).containsExactly("SAVED");
           assertThat(queue.peekBodies("k")).containsExactly("a", "b");
         });
-  }
-
-  private static TestQueue createQueue() {
-    return createQueue(QueueOptions.DEFAULT);
-  }
-
-  private static TestQueue createQueue(QueueOptions options) {
-    return new TestQueue(observer, options);
-  }
-
-  private static void runInAllLanguages(ThrowingConsumer<ClientProcess> scenario) {
-    List<String> urls = cluster.getBrokers().stream().map(LocalBroker::getHttpUrl).toList();
-    runInLanguages(
-        List.of(Language.values()),
-        driver -> {
-          driver.connectClient(urls, cluster.getBootstrap(), TIMEOUT);
-          scenario.accept(driver);
-        });
-  }
-
-  /** The Java client does not use HTTP; ProducerTest and WorkerTest inject its faults. */
-  private static void runThroughProxy(Duration sendTimeout, ProxyScenario scenario) {
-    runInLanguages(
-        List.of(Language.PYTHON, Language.TYPESCRIPT),
-        driver -> {
-          try (FaultyProxy proxy = new FaultyProxy(cluster.getBroker(1))) {
-            driver.connectClient(List.of(proxy.getUrl()), "", sendTimeout);
-            scenario.runScenario(driver, proxy, createQueue());
-          }
-        });
-  }
-
-  private static void runInLanguages(
-      List<Language> languages, ThrowingConsumer<ClientProcess> scenario) {
-    CompletableFuture.allOf(
-            languages.stream()
-                .map(
-                    language ->
-                        CompletableFuture.runAsync(
-                            () -> runInLanguage(language, scenario),
-                            task -> new Thread(task).start()))
-                .toArray(CompletableFuture<?>[]::new))
-        .join();
-  }
-
-  private static void runInLanguage(Language language, ThrowingConsumer<ClientProcess> scenario) {
-    ClientProcess driver =
-        DRIVERS.computeIfAbsent(language, key -> new ClientProcess(key.prepareDriver()));
-    try {
-      scenario.accept(driver);
-    } catch (Throwable failure) {
-      throw new AssertionError("the " + language + " client failed: " + failure, failure);
-    } finally {
-      driver.closeClient(Duration.ZERO);
-    }
   }
 }
