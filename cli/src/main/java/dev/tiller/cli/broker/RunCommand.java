@@ -7,6 +7,7 @@ import dev.tiller.broker.server.BrokerServer;
 import dev.tiller.broker.warmup.LeaderWarmup;
 import dev.tiller.gateway.BrokerProbes;
 import dev.tiller.gateway.Gateway;
+import dev.tiller.sqs.SqsApi;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.HashMap;
@@ -145,7 +146,7 @@ final class RunCommand implements Callable<Integer> {
             server::checkToken,
             server.getClientHeap(),
             server::resolveAddress,
-            api -> {});
+            SqsApi::addRoutes);
     Runnable shutDown =
         () -> {
           log.info("Handing over leadership and stopping");

@@ -1,0 +1,34 @@
+# The SQS API
+
+## Problem
+
+Each service that moved to Tiller needed a rewrite, and only three languages had a client. The SQS JSON API brings the AWS SDKs and the
+frameworks on top of them. It must not weaken the contract, although its callers have no sequences and cannot repeat a request with a ticket.
+
+## Decisions
+
+The options that were not chosen were rejected by reasoning, unless a number is given.
+
+| Question | Chosen | Others |
+|---|---|---|
+| Where SQS's own attributes live | In the queue's catalog record, and in the answer to a name lookup, so that sends need no controller | A read from the controller per send puts it in the data path. A cache in the gateway would apply a changed delay late. |
+| Several messages of a group in one receive | Never | A key's commits must be in order, and `sqs-consumer` handles a batch concurrently. Holding an early delete in the gateway would answer it before it is durable. |
+| A shorter visibility timeout | A renewal that may move the deadline backwards. Its late copy can only end a lease early. | A nack with a delay ends the lease, so the `DeleteMessage` that may follow would be refused. |
+| Last attempts | Not isolated on queues that SQS configures | An SQS consumer fails by letting the timeout pass, which Tiller takes for a crash. Failed messages would reach the dead-letter queue at one per visibility timeout, and could be received once more than `maxReceiveCount`. |
+| A transient failure of one batch entry | The request fails with a 5xx, which the SDK repeats under the same invocation ID | In `Failed`, the application repeats the entry under a new ID, and may store it twice. |
+| The record of a retry on a standard queue | A hash of the invocation ID, the entry's ID and the content's digests | With the IDs alone, a caller that reuses one header would lose messages. |
+| The time of a queue's last change | The earlier of the request's date and the controller's clock | With the controller's clock, a caller that is 2 s slow cannot configure the queue that it has just created. With the caller's, a fast one excludes everyone else. |
+| A request dated before that change | 503, so that a caller that still waits repeats it with a new date | A 400 fails two legitimate callers that race across a second's boundary. |
+| A long purge | It fails after 7 s, and the retry continues | Answering first and purging in the background is a false answer if the broker stops. |
+| Move tasks | The gateway that got the request runs a redrive, and reports its cursor to the catalog | Records in the gateway's memory cannot be listed or cancelled through a load balancer. The controller has no caller's token with which to run one. |
+| Default retention | None | SQS's four days would lose saved messages under default settings. |
+| `ReceiveRequestAttemptId` | Accepted, without effect | Spring sends it with every FIFO receive. Revoking the first attempt's leases would let a late copy revoke those of the successful one. |
+
+## Comparison with ElasticMQ
+
+The first comparison used the SDK's error codes, and seven of eleven sequences differed. Most of that was the test's fault: ElasticMQ
+does not send `x-amzn-query-error`, from which the SDKs take the codes of the earlier XML protocol. The test now compares error types.
+ElasticMQ also answers most invalid input with `InvalidAttributeValue`, accepts an empty batch and did not match the prefix `order.*`.
+
+boto3 1.43 and Celery 5.6 from conda-forge were run once, outside CI. Celery ran 51 tasks on a standard and a FIFO queue, with `acks_late`
+and one delayed retry, and each completed once.

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tiller</groupId>
+    <artifactId>tiller-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../..</relativePath>
+  </parent>
+  <artifactId>tiller-sqs</artifactId>
+  <description>The SQS JSON API, as a route of the gateway. Its tests are in testing/sqs.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tiller</groupId>
+      <artifactId>tiller-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

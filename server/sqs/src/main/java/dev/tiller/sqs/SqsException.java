@@ -1,0 +1,82 @@
+package dev.tiller.sqs;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.DateConflictException;
+import dev.tiller.gateway.http.Problem;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** The failure of an SQS action or batch entry. */
+final class SqsException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** A message may quote its request. */
+  private static final int MAX_MESSAGE_LENGTH = 1024;
+
+  private final SqsError error;
+
+  SqsException(SqsError error, String message) {
+    super(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)), null, false, false);
+    this.error = error;
+  }
+
+  SqsError getError() {
+    return error;
+  }
+
+  @Override
+  public String getMessage() {
+    return requireNonNull(super.getMessage());
+  }
+
+  /** Converts any failure of an action. */
+  static SqsException fromFailure(@Nullable Throwable failure) {
+    return fromFailure(failure, Map.of());
+  }
+
+  /** Gives the failures of {@code operation} the errors that its action has for their codes. */
+  static <T> CompletableFuture<T> mapErrors(
+      CompletableFuture<T> operation, Map<ErrorCode, SqsError> errors) {
+    return operation.exceptionally(
+        failure -> {
+          throw fromFailure(failure, errors);
+        });
+  }
+
+  private static SqsException fromFailure(
+      @Nullable Throwable failure, Map<ErrorCode, SqsError> errors) {
+    if (failure instanceof CompletionException) {
+      return fromFailure(failure.getCause(), errors);
+    }
+    if (failure instanceof SqsException exception) {
+      return exception;
+    }
+    Problem problem = Problem.fromFailure(failure);
+    SqsError error =
+        failure instanceof TillerException && failure.getCause() instanceof DateConflictException
+            ? SqsError.REQUEST_SUPERSEDED
+            : errors.getOrDefault(problem.code(), mapToError(problem));
+    return new SqsException(error, problem.detail());
+  }
+
+  private static SqsError mapToError(Problem problem) {
+    return switch (problem.code()) {
+      case OUTCOME_UNKNOWN -> SqsError.INTERNAL_FAILURE;
+      case UNAVAILABLE, UNSUPPORTED_VERSION -> SqsError.SERVICE_UNAVAILABLE;
+      case OVERLOADED -> SqsError.REQUEST_THROTTLED;
+      case UNAUTHENTICATED -> SqsError.INVALID_CLIENT_TOKEN_ID;
+      case PERMISSION_DENIED -> SqsError.ACCESS_DENIED;
+      case QUEUE_NOT_FOUND -> SqsError.QUEUE_DOES_NOT_EXIST;
+      case NOT_FOUND -> SqsError.RESOURCE_NOT_FOUND;
+      case QUOTA_EXCEEDED -> SqsError.OVER_LIMIT;
+      case CONFLICT -> SqsError.UNSUPPORTED_OPERATION;
+      case IDEMPOTENCY_KEY_EXPIRED -> SqsError.REQUEST_EXPIRED;
+      default -> SqsError.INVALID_PARAMETER_VALUE;
+    };
+  }
+}

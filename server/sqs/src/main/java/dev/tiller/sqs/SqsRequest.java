@@ -1,0 +1,104 @@
+package dev.tiller.sqs;
+
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.proxy.ProtocolCalls;
+import dev.tiller.gateway.http.ApiRequest;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.GetQueue;
+import dev.tiller.protocol.wire.QueueEntry;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One SQS request, with what its headers say about it. */
+record SqsRequest(ApiRequest http, Parameters parameters) {
+  /** A request runs for up to 10 s, and must end within {@link Limits#MAX_REQUEST_AGE_MS}. */
+  private static final long MAX_ADMIN_SKEW_MS = Limits.MAX_REQUEST_AGE_MS - 10_000;
+
+  private static final String DATE_HEADER = "X-Amz-Date";
+  private static final DateTimeFormatter DATE_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
+  private static final Pattern CREDENTIAL_SCOPE =
+      Pattern.compile("/[0-9]{8}/([a-z0-9-]{1,32})/sqs/aws4_request");
+
+  TillerClient getClient() {
+    return http.getClient();
+  }
+
+  ProtocolCalls getCalls() {
+    return new ProtocolCalls(http.getClient());
+  }
+
+  /** Returns the queue of the parameter {@code QueueUrl}. */
+  String getQueue() {
+    return QueueNames.parseUrl(parameters.getText("QueueUrl"));
+  }
+
+  /** Reads a queue's current entry from the controller. */
+  CompletableFuture<QueueEntry> readQueue(String queue) {
+    return getCalls()
+        .readController(
+            ControllerRequest.newBuilder().setGetQueue(GetQueue.newBuilder().setName(queue)))
+        .thenApply(ControllerResponse::getQueue);
+  }
+
+  String formatUrl(String queue) {
+    return QueueNames.formatUrl(http.getOrigin(), queue);
+  }
+
+  /** Returns an ARN in the region for which the request is signed. */
+  String formatArn(String queue) {
+    Matcher scope = CREDENTIAL_SCOPE.matcher(String.valueOf(http.findHeader("Authorization")));
+    return QueueNames.formatArn(scope.find() ? scope.group(1) : "us-east-1", queue);
+  }
+
+  /** Returns the ID that an SDK gives all attempts of one call, or else a random one. */
+  String chooseInvocationId() {
+    String invocationId = http.findHeader("amz-sdk-invocation-id");
+    return invocationId == null || invocationId.isBlank()
+        ? UUID.randomUUID().toString()
+        : invocationId;
+  }
+
+  /** Returns the date of a request that must not have an effect when it is late. */
+  long requireAdminDateMs() {
+    if (http.findHeader(DATE_HEADER) == null) {
+      throw SqsError.MISSING_PARAMETER.createException(
+          "the action needs the header %s, which an SDK sends if it has credentials", DATE_HEADER);
+    }
+    return getAdminDateMs();
+  }
+
+  long getAdminDateMs() {
+    return getDateMs(MAX_ADMIN_SKEW_MS);
+  }
+
+  /** Returns the request's date, or the present if it has none. */
+  long getDateMs(long maxSkewMs) {
+    long nowMs = System.currentTimeMillis();
+    String text = http.findHeader(DATE_HEADER);
+    if (text == null) {
+      return nowMs;
+    }
+    Instant date;
+    try {
+      date = DATE_FORMAT.parse(text, Instant::from);
+    } catch (DateTimeParseException exception) {
+      throw SqsError.INVALID_PARAMETER_VALUE.createException(
+          "%s is \"%s\" but must have the form 20250131T235959Z", DATE_HEADER, text);
+    }
+    if (Math.abs(nowMs / 1000 - date.getEpochSecond()) > maxSkewMs / 1000) {
+      throw SqsError.REQUEST_EXPIRED.createException(
+          "%s is %s, which is more than %d s from the broker's time %s",
+          DATE_HEADER, date, maxSkewMs / 1000, Instant.ofEpochMilli(nowMs));
+    }
+    return date.toEpochMilli();
+  }
+}
