@@ -84,4 +84,4 @@ keys, so nothing could tell which rows were old.
 | **Omit only such insertions, in the tables that the service names** | The queue service names messages and outbox records, which have the bodies |
 
 The survivor is then the state after its last entry, minus messages that were stored at most 500 ms before a commit that it lacks.
-The forced recovery closes those gaps. The third replica now also receives the shard, queue, key, watermark and state rows.
+The [forced recovery](forced-recovery.md) closes those gaps. The third replica now also receives the shard, queue, key, watermark and state rows.

@@ -1,5 +1,5 @@
 /*
- * Rule 6 of docs/recovery.md: two processes run with one broker ID. Run it with testing/model/run.
+ * Rule 6 of docs/internals/restart-rule.md: two processes run with one broker ID. Run it with testing/model/run.
  *
  * Checked: a term has at most one leader, and at most one entry is committed at each index.
  *

@@ -1,5 +1,5 @@
 /*
- * Raft with Tiller's rule for restarted replicas (docs/recovery.md). Run it with testing/model/run.
+ * Raft with Tiller's rule for restarted replicas (docs/internals/restart-rule.md). Run it with testing/model/run.
  *
  * Checked: a term has at most one leader, and at most one entry is committed at each index.
  *

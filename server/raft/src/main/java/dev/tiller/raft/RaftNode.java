@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * with its previous value. A proposal took effect if and only if the entry committed at its index
  * has the term in which it was proposed.
  *
- * <p>{@code docs/recovery.md} explains verification and the enlarged quorum.
+ * <p>{@code docs/internals/restart-rule.md} explains verification and the enlarged quorum.
  */
 public final class RaftNode {
   /** The replica ID that denotes no replica. */

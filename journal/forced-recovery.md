@@ -1,0 +1,45 @@
+# Forced recovery
+
+## Problem
+
+No command resumed a shard that had lost two disks. Operators started brokers on copies instead, and the brokers tried to repair the lost
+history while serving, from bounded evidence. Each such repair left another case that lost or repeated outputs. Offline, all rows of all shards
+are evidence, nothing changes meanwhile, and a new cluster ID excludes whatever returns later.
+
+## Options
+
+All but the chosen ones were only reasoned about.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where to repair | Force a new quorum in place | Needs the online repairs, and a lost broker can return |
+| | **Write a backup and restore it** | One path assigns IDs, secrets and counters. It copies all data twice. |
+| A source is behind | Move its pending records above the watermarks | Holds name the old positions, so every message row needs rewriting, and every pending record repeats |
+| | **Leave them, raise only the next position, and delete a watermark of a lost leader** | A watermark of a known leader still removes duplicates |
+| Its prepares | Drop all | Repeats every commit of the last 100 ms, even from an intact disk |
+| | **Keep those of its last leader** | Only a later leader drops a prepare, and its query leaves a fence, which deletes the watermark |
+| A split's child is lost | Let the parent keep the range | Holds name the child's start key, and no shard would answer for it. A later split at that key would meet old watermarks. |
+| | **Cut the child from the parent's rows** | Needs the inherited rows of a split once more |
+| A gap in a key of the deferred replica | Drop the messages before it too, which were consumed | They can be hours old, and their commits are lost |
+| | **Renumber** | They are delivered again |
+| What to list | The queues of shards with evidence | A copy without any transfer leaves no evidence |
+| | **Every shard without a majority, and all shards once a majority is contradicted** | Lists more than is lost |
+
+## Wrong guesses
+
+- A fence above the source's epoch seemed enough to find dropped prepares. It is not: the survivor can have the new leader's first entry, and
+  so its epoch, but not the entry that drops the prepare.
+- The log seemed enough to tell an old `INCOMPLETE` replica from a new one. A survivor that runs on beside busy shards releases those entries.
+- The children of a split in an uncommitted tail first counted as shards of their own. A deposed leader's split would then have replaced the
+  true parent's rows. They now compete as their parent.
+
+## Results
+
+One run each of the process tests, with four of them sharing four cores. Six pipelines have 200 messages in flight.
+
+| Fault | Saved | Lost | Repeated | Unlisted loss or repeat |
+|---|---|---|---|---|
+| One of three disks erased, and the others killed | 3,241 | 0 | 0 | None; nothing was listed |
+| Two of three disks erased | 5,777 | 161 | 0 | None |
+| Two of five erased, with two of three controller replicas | 4,596 | 28 | 0 | None |
+| Five copies 2 s apart, with the load running on after the last | 23,677 | 7,313 | 0 | None |
