@@ -79,6 +79,12 @@ final class RunCommand implements Callable<Integer> {
       description = "Brokers through which to join the cluster.")
   @Nullable String seedAddresses;
 
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description = "The only cluster to join, from `tiller cluster status`.")
+  @Nullable String clusterId;
+
   @Option(names = "--zone", paramLabel = "NAME", description = "The broker's failure domain.")
   @Nullable String zone;
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,22 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
     ClusterCredential credential =
         security == null ? ClusterCredential.NONE : readCredential(security.getCredentialFile());
     return new BrokerIdentity(
-        listenAddress, advertisedAddress, values.getOrDefault("zone", ""), seeds, credential);
+        listenAddress,
+        advertisedAddress,
+        values.getOrDefault("zone", ""),
+        seeds,
+        credential,
+        parseClusterId(values.getOrDefault("cluster-id", "")));
+  }
+
+  private static String parseClusterId(String value) {
+    if (!value.matches("(\\p{XDigit}{16})?")) {
+      throw new IllegalArgumentException(
+          "cluster-id is \""
+              + value
+              + "\" but must be the 16 hexadecimal digits that `tiller cluster status` shows");
+    }
+    return value.toLowerCase(Locale.ROOT);
   }
 
   private static BrokerSettings parseSettings(Map<String, String> values) {

@@ -12,6 +12,7 @@ import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.AgentListener;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.controller.backup.BackupEnvironment;
+import dev.tiller.controller.agent.SavedMemberships;
 import dev.tiller.controller.service.ControllerService;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
@@ -85,13 +86,15 @@ public final class Broker {
                     environment.loops(),
                     environment.network(),
                     new PeerDirectory(),
-                    peerId -> getReplicaHost().onSlowTransfer(peerId))));
+                    peerId -> getReplicaHost().onSlowTransfer(peerId)),
+                records -> SavedMemberships.checkStartAllowed(records, identity.clusterId())));
     agent =
         new ControlAgent(
             new AgentConfiguration(
                 identity.advertisedAddress(),
                 identity.zone(),
                 identity.seedAddresses(),
+                identity.clusterId(),
                 identity.credential().secret(),
                 settings.control(),
                 settings.router()),

@@ -8,10 +8,22 @@ import java.util.List;
  *
  * @param advertisedAddress where clients and other brokers reach {@code listenAddress}
  * @param zone the failure domain; may be empty
+ * @param clusterId the only cluster to which the broker may belong; empty for any
  */
 public record BrokerIdentity(
     String listenAddress,
     String advertisedAddress,
     String zone,
     List<String> seedAddresses,
-    ClusterCredential credential) {}
+    ClusterCredential credential,
+    String clusterId) {
+  /** Lets the seeds decide the cluster. */
+  public BrokerIdentity(
+      String listenAddress,
+      String advertisedAddress,
+      String zone,
+      List<String> seedAddresses,
+      ClusterCredential credential) {
+    this(listenAddress, advertisedAddress, zone, seedAddresses, credential, "");
+  }
+}

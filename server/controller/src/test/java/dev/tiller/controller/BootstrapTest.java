@@ -339,7 +339,7 @@ class BootstrapTest {
     FakeBroker broker = cluster.getBroker(1);
     AgentConfiguration configuration =
         new AgentConfiguration(
-            "other:7400", "", List.of(), "", ControlSettings.DEFAULT, RouterSettings.DEFAULT);
+            "other:7400", "", List.of(), "", "", ControlSettings.DEFAULT, RouterSettings.DEFAULT);
 
     assertThatThrownBy(
             () ->

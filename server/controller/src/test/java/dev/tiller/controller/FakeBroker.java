@@ -52,6 +52,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   final Set<Integer> damagedShardIds = new TreeSet<>();
   final FakeMachine machine = new FakeMachine();
   List<ShardLoad> shardLoads = List.of();
+  List<String> seedAddresses = FakeCluster.SEED_ADDRESSES;
+  String configuredClusterId = "";
   ControlAgent agent;
   int brokerId;
   int createdReplicaCount;
@@ -86,7 +88,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
             new AgentConfiguration(
                 address,
                 zone,
-                FakeCluster.SEED_ADDRESSES,
+                seedAddresses,
+                configuredClusterId,
                 "",
                 cluster.settings,
                 RouterSettings.DEFAULT),

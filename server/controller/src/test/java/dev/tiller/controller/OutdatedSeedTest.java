@@ -11,11 +11,12 @@ import dev.tiller.protocol.wire.AgentResponse;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The address of the first seed leads to a broker of another cluster. */
 class OutdatedSeedTest {
@@ -23,24 +24,15 @@ class OutdatedSeedTest {
 
   private final FakeCluster cluster = FakeCluster.startCluster(5, 1);
   private final String clusterId = cluster.getBroker(1).agent.getClusterId();
+  private final List<String> otherMemberAddresses =
+      new ArrayList<>(List.of(OTHER_ADDRESS, "other2:7400", "other3:7400"));
 
   @BeforeEach
   void startOtherCluster() {
-    MetadataPage page =
-        InitialMetadata.createMetadata(
-                ClusterRecord.newBuilder().setClusterId("other").setReplicaCount(1).build(),
-                List.of(BrokerRecord.newBuilder().setBrokerId(1).setAddress(OTHER_ADDRESS).build()),
-                1)
-            .createPage(0, cluster.settings.metadataPageSize());
-    AgentResponse.Builder response =
-        AgentResponse.newBuilder()
-            .setInternal(
-                InternalResponse.newBuilder().setMetadataPage(page).build().toByteString());
     cluster.network.listen(
         OTHER_ADDRESS,
         List.of(cluster.loop),
-        connection ->
-            new MeteredConnection(cluster, connection, call -> answerFetch(call, response)));
+        connection -> new MeteredConnection(cluster, connection, this::answerFetch));
   }
 
   @Test
@@ -55,9 +47,6 @@ class OutdatedSeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An empty broker has no cluster ID, and must be able to join while seeds are down",
-      withExceptions = AssertionFailedError.class)
   void emptiedBrokerWaitsWhileOnlyTheOtherClusterAnswers() {
     FakeBroker broker = stopAndEmptyBroker(5);
     List<FakeBroker> seeds = cluster.brokers.subList(1, 3);
@@ -72,24 +61,112 @@ class OutdatedSeedTest {
   }
 
   @Test
-  void newBrokerJoinsOnlyOnceItsSeedsAgree() {
+  void newBrokerJoinsOnlyOnceAMajorityOfItsSeedsAgrees() {
     FakeBroker broker = new FakeBroker(cluster, "broker6:7400", "zone0");
+    broker.seedAddresses = List.of(OTHER_ADDRESS, "broker2:7400", "broker3:7400");
+    cluster.getBroker(2).killProcess();
+
+    broker.startProcess();
+    cluster.loop.advanceMs(30_000);
+    assertThat(broker.agent.getClusterId()).isEmpty();
+
+    cluster.getBroker(2).startProcess();
+    cluster.loop.advanceMs(30_000);
+    assertThat(broker.agent.getClusterId()).isEqualTo(clusterId);
+    assertThat(broker.agent.getBrokerId()).isEqualTo(6);
+    assertThat(checkSafeToStop(broker)).isEmpty();
+  }
+
+  @Test
+  void newBrokerWithAClusterIdNeedsOnlyOneSeed() {
+    FakeBroker broker = new FakeBroker(cluster, "broker6:7400", "zone0");
+    broker.configuredClusterId = clusterId;
+    broker.seedAddresses = List.of(OTHER_ADDRESS, "broker2:7400", "broker3:7400");
+    cluster.getBroker(2).killProcess();
+
+    broker.startProcess();
+    cluster.loop.advanceMs(30_000);
+
+    assertThat(broker.agent.getBrokerId()).isEqualTo(6);
+  }
+
+  @Test
+  void clusterIdOverridesAClusterThatListsTheAddress() {
+    FakeBroker broker = stopAndEmptyBroker(5);
+    otherMemberAddresses.add(broker.address);
+    broker.configuredClusterId = clusterId;
+    broker.seedAddresses = FakeCluster.SEED_ADDRESSES.subList(0, 1);
 
     startWithOutdatedSeed(broker);
     cluster.loop.advanceMs(30_000);
     assertThat(broker.agent.getClusterId()).isEmpty();
 
     broker.resolvedAddresses.clear();
-    cluster.network.resetConnections(OTHER_ADDRESS);
     cluster.loop.advanceMs(30_000);
-    assertThat(broker.agent.getBrokerId()).isEqualTo(6);
+    assertThat(broker.agent.getBrokerId()).isEqualTo(5);
   }
 
-  private static void answerFetch(Call call, AgentResponse.Builder response) {
+  @Test
+  void brokerWithAClusterIdTakesPartInNoInit() {
+    FakeBroker broker = new FakeBroker(cluster, "broker6:7400", "zone0");
+    broker.configuredClusterId = "0123456789abcdef";
+    broker.startProcess();
+
+    assertThat(cluster.initialize(List.of(broker), 1).getFailure().getDetail())
+        .contains("cluster-id is 0123456789abcdef");
+    assertThat(broker.agent.getClusterId()).isEmpty();
+  }
+
+  @Test
+  void stopProbeFailsWhileASeedOfAnotherClusterListsTheAddress() {
+    FakeBroker broker = cluster.getBroker(5);
+    broker.seedAddresses = List.of(OTHER_ADDRESS, "absent:7400");
+    restartBroker(broker);
+    assertThat(checkSafeToStop(broker)).isEmpty();
+
+    otherMemberAddresses.add(broker.address);
+    assertThat(checkSafeToStop(broker).orElseThrow())
+        .contains("lists it in cluster other", "cluster-id");
+
+    broker.configuredClusterId = clusterId;
+    restartBroker(broker);
+    assertThat(checkSafeToStop(broker)).isEmpty();
+  }
+
+  private void restartBroker(FakeBroker broker) {
+    broker.killProcess();
+    broker.startProcess();
+    cluster.loop.advanceMs(10_000);
+  }
+
+  private Optional<String> checkSafeToStop(FakeBroker broker) {
+    CompletableFuture<Optional<String>> result = broker.agent.getProbes().checkSafeToStop();
+    cluster.loop.advanceMs(2L * cluster.settings.brokerTimeoutMs());
+    assertThat(result).isDone();
+    return result.join();
+  }
+
+  private AgentResponse.Builder describeOtherCluster() {
+    List<BrokerRecord> brokers = new ArrayList<>();
+    for (String address : otherMemberAddresses) {
+      brokers.add(
+          BrokerRecord.newBuilder().setBrokerId(brokers.size() + 1).setAddress(address).build());
+    }
+    MetadataPage page =
+        InitialMetadata.createMetadata(
+                ClusterRecord.newBuilder().setClusterId("other").setReplicaCount(3).build(),
+                brokers,
+                1)
+            .createPage(0, cluster.settings.metadataPageSize());
+    return AgentResponse.newBuilder()
+        .setInternal(InternalResponse.newBuilder().setMetadataPage(page).build().toByteString());
+  }
+
+  private void answerFetch(Call call) {
     if (RequestChecks.parseInternalRequest(
             call.getPrincipal(), call.getRequest().getAgent().getInternal())
         .hasFetchMetadata()) {
-      call.respond(Response.newBuilder().setAgent(response));
+      call.respond(Response.newBuilder().setAgent(describeOtherCluster()));
     } else {
       call.fail(FailureCode.UNAVAILABLE, "the fake broker serves only metadata");
     }

@@ -1,11 +1,13 @@
 package dev.tiller.replication;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +22,8 @@ import java.util.random.RandomGenerator;
  * @param random must not repeat its output after a restart
  * @param fatalErrorHandler halts the broker after a storage failure; called on any thread
  * @param serviceFactory creates the service of a shard that this broker has begun to lead
+ * @param localRecordValidator receives the stored local records before any file changes, and throws
+ *     to prevent the start
  */
 public record HostEnvironment(
     List<EventLoop> loops,
@@ -31,4 +35,5 @@ public record HostEnvironment(
     MeterRegistry meterRegistry,
     Consumer<Throwable> fatalErrorHandler,
     Function<ShardContext, ShardService> serviceFactory,
-    PeerLink peerLink) {}
+    PeerLink peerLink,
+    Consumer<Map<String, ByteString>> localRecordValidator) {}

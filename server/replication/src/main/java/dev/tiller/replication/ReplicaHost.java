@@ -47,7 +47,12 @@ public final class ReplicaHost implements AutoCloseable {
     long maxUnappliedBytes = environment.settings().checkpoints().maxBufferBytes() / 2;
     long hashSeed = environment.random().nextLong();
     return new ReplicaHost(
-        environment, Recovery.recoverData(environment.storage(), hashSeed, maxUnappliedBytes));
+        environment,
+        Recovery.recoverData(
+            environment.storage(),
+            hashSeed,
+            maxUnappliedBytes,
+            environment.localRecordValidator()));
   }
 
   public ReplicaManager getReplicaManager() {

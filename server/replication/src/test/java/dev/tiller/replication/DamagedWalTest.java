@@ -239,7 +239,7 @@ class DamagedWalTest {
       cluster.waitUntil(() -> wal.getDurablePosition() > copyPosition);
     }
     damageRow(broker, 101, ROW_COUNT);
-    return Recovery.recoverData(broker, 1, Long.MAX_VALUE).shards().stream()
+    return Recovery.recoverData(broker, 1, Long.MAX_VALUE, localRecords -> {}).shards().stream()
         .filter(shard -> shard.getHardState().getLostRecords())
         .map(RecoveredShard::getShardId)
         .toList();

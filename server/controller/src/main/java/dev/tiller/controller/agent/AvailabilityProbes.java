@@ -114,11 +114,23 @@ public final class AvailabilityProbes {
             context,
             outcome -> {
               unelectableIdsByShard = outcome.unelectableIdsByShard();
-              stopCheckRunning = false;
-              result.complete(outcome.fault());
-              startStopCheck();
+              finishStopCheck(result, outcome.fault());
             });
-    localView.pollReplicas(check::start);
+    SeedCheck.checkSeeds(
+        context,
+        fault -> {
+          if (fault.isPresent()) {
+            finishStopCheck(result, fault);
+          } else {
+            localView.pollReplicas(check::start);
+          }
+        });
+  }
+
+  private void finishStopCheck(CompletableFuture<Optional<String>> result, Optional<String> fault) {
+    stopCheckRunning = false;
+    result.complete(fault);
+    startStopCheck();
   }
 
   private boolean hasJoined() {

@@ -44,6 +44,13 @@ final class BootstrapParticipant {
 
   /** Describes this broker, and invalidates the orders of all earlier attempts. */
   BootstrapPromise makePromise(String arbiterAddress) {
+    String expectedClusterId = context.configuration().clusterId();
+    if (!expectedClusterId.isEmpty() && context.getClusterId().isEmpty()) {
+      throw new RefusalException(
+          FailureCode.CONFLICT,
+          "its cluster-id is %s; remove that setting to form a new cluster"
+              .formatted(expectedClusterId));
+    }
     if (!arbiterAddress.isEmpty()) {
       arbiterAddresses.add(arbiterAddress);
     }

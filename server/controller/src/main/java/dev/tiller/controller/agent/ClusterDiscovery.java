@@ -3,7 +3,9 @@ package dev.tiller.controller.agent;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,26 +15,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to fill an empty metadata cache from the seeds, which binds the process to a cluster.
- * Another cluster may have reused a seed's address. So it chooses the first cluster that lists this
- * broker's address, or else the cluster of all seeds that answer. Owned by the agent's loop.
+ * Another cluster may have reused a seed's address. So it chooses the configured cluster, or
+ * without one the first that lists this broker's address, or else that of a majority of the other
+ * seeds. Owned by the agent's loop.
  */
 final class ClusterDiscovery {
   private final AgentContext context;
   private final MetadataSynchronizer.Callback callback;
+  private final String expectedClusterId;
   private final List<String> seedAddresses;
   private final Set<String> pendingAddresses;
   private final Map<String, String> clusterIdsByAddress = new TreeMap<>();
-  private @Nullable MetadataUpdate lastUpdate;
+  private final Map<String, MetadataUpdate> updatesByClusterId = new TreeMap<>();
   private boolean finished;
 
   ClusterDiscovery(AgentContext context, MetadataSynchronizer.Callback callback) {
     this.context = context;
     this.callback = callback;
-    seedAddresses =
-        context.configuration().seedAddresses().stream()
-            .filter(address -> !address.equals(context.configuration().address()))
-            .distinct()
-            .toList();
+    expectedClusterId = context.configuration().clusterId();
+    seedAddresses = context.configuration().listOtherSeeds();
     pendingAddresses = new HashSet<>(seedAddresses);
   }
 
@@ -73,9 +74,14 @@ final class ClusterDiscovery {
 
   private void onMetadata(String address, MetadataUpdate update) {
     ClusterMetadata metadata = ClusterMetadata.fromRecords(update.records());
-    clusterIdsByAddress.put(address, metadata.getCluster().getClusterId());
-    lastUpdate = update;
-    if (!finished && metadata.findBrokerId(context.configuration().address()) != 0) {
+    String clusterId = metadata.getCluster().getClusterId();
+    clusterIdsByAddress.put(address, clusterId);
+    updatesByClusterId.put(clusterId, update);
+    boolean isOwnCluster =
+        expectedClusterId.isEmpty()
+            ? metadata.findBrokerId(context.configuration().address()) != 0
+            : expectedClusterId.equals(clusterId);
+    if (!finished && isOwnCluster) {
       adoptCluster(update);
     }
     onQueryEnded(address);
@@ -83,25 +89,41 @@ final class ClusterDiscovery {
 
   private void onQueryEnded(String address) {
     pendingAddresses.remove(address);
-    if (finished || lastUpdate == null || !pendingAddresses.isEmpty()) {
+    if (finished || !pendingAddresses.isEmpty()) {
       return;
     }
-    if (Set.copyOf(clusterIdsByAddress.values()).size() == 1) {
-      adoptCluster(lastUpdate);
-    } else {
-      callback.onRefreshed(
-          Failures.create(
-              FailureCode.CONFLICT,
-              "the seeds belong to different clusters: " + clusterIdsByAddress));
+    if (!expectedClusterId.isEmpty()) {
+      refuseJoin(
+          "cluster-id is %s but the seeds that answer belong to %s"
+              .formatted(expectedClusterId, clusterIdsByAddress));
+      return;
     }
+    for (Map.Entry<String, MetadataUpdate> entry : updatesByClusterId.entrySet()) {
+      if (2 * Collections.frequency(clusterIdsByAddress.values(), entry.getKey())
+          > seedAddresses.size()) {
+        adoptCluster(entry.getValue());
+        return;
+      }
+    }
+    refuseJoin(
+        "no cluster has a majority of the %d other seeds: %s; start them, or set cluster-id"
+            .formatted(seedAddresses.size(), clusterIdsByAddress));
   }
 
   private void adoptCluster(MetadataUpdate update) {
-    finished = true;
     // A bootstrap order may have filled the cache during the queries.
     if (context.getClusterId().isEmpty()) {
       context.membership().applyUpdate(update);
     }
+    finishAttempt(null);
+  }
+
+  private void refuseJoin(String reason) {
+    finishAttempt(Failures.create(FailureCode.CONFLICT, reason));
+  }
+
+  private void finishAttempt(@Nullable Failure failure) {
+    finished = true;
     clusterIdsByAddress.forEach(
         (address, clusterId) -> {
           if (!clusterId.equals(context.getClusterId())) {
@@ -109,6 +131,6 @@ final class ClusterDiscovery {
             context.client().closeConnection(address);
           }
         });
-    callback.onRefreshed(null);
+    callback.onRefreshed(failure);
   }
 }

@@ -38,6 +38,7 @@ final class ControlClient {
   }
 
   private final AgentConfiguration configuration;
+  private final AgentEnvironment environment;
   private final ClusterMetadata metadata;
   private final ConnectionPool pool;
   private final ConnectionPool unmappedPool;
@@ -47,6 +48,7 @@ final class ControlClient {
   ControlClient(
       AgentConfiguration configuration, AgentEnvironment environment, ClusterMetadata metadata) {
     this.configuration = configuration;
+    this.environment = environment;
     this.metadata = metadata;
     RouterSettings base = configuration.routerSettings();
     // Every broker retries while the controller is down, so they retry more slowly than clients.
@@ -73,6 +75,11 @@ final class ControlClient {
           new ConnectionPool(environment.loop(), unmappedNetwork, this::createHello, settings);
       unmappedPool.setAdvertisedAddressTest(address -> metadata.findBrokerId(address) != 0);
     }
+  }
+
+  /** Creates a client that names no cluster, so that brokers of any cluster answer it. */
+  ControlClient createUnboundClient() {
+    return new ControlClient(configuration, environment, new ClusterMetadata());
   }
 
   /** Returns the controller's leader. Requests to it are retried until the broker timeout. */

@@ -1,7 +1,6 @@
 package dev.tiller.controller.agent;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
 import dev.tiller.controller.metadata.RecordKeys;
@@ -173,12 +172,7 @@ final class Membership {
   }
 
   private void restoreMembership(ByteString encoded) {
-    SavedMembership saved;
-    try {
-      saved = SavedMembership.parseFrom(encoded);
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("the broker's membership record is malformed", exception);
-    }
+    SavedMembership saved = SavedMemberships.parseRecord(encoded);
     if (!saved.getAddress().equals(configuration.address())) {
       throw new IllegalArgumentException(
           "the advertised address is %s but the data directory belongs to broker %d at %s"

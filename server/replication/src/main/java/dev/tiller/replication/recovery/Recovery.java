@@ -23,6 +23,7 @@ import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,13 +64,18 @@ public final class Recovery extends ShardReplay {
    * Recovers the data. If damage leaves no shard usable, it quarantines the data and starts empty.
    *
    * @param maxUnappliedBytes the limit on entries held in memory until they are known as applied
+   * @param localRecordValidator runs before any file changes
    * @throws StorageException if the data is unreadable, or corrupt and the only copy of a shard
    */
-  public static Result recoverData(HostStorage storage, long hashSeed, long maxUnappliedBytes) {
+  public static Result recoverData(
+      HostStorage storage,
+      long hashSeed,
+      long maxUnappliedBytes,
+      Consumer<Map<String, ByteString>> localRecordValidator) {
     for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
       Recovery recovery = new Recovery(storage, hashSeed, maxUnappliedBytes);
       try {
-        return recovery.openData();
+        return recovery.openData(localRecordValidator);
       } catch (CorruptionException | MalformedBufferException e) {
         if (e instanceof CorruptionException damage && damage.isCausedByReadError()) {
           throw new StorageException(
@@ -83,13 +89,14 @@ public final class Recovery extends ShardReplay {
     }
     LOG.error("Quarantining the data; the replicas will be rebuilt from their peers");
     storage.quarantine();
-    return new Recovery(storage, hashSeed, maxUnappliedBytes).openData();
+    return new Recovery(storage, hashSeed, maxUnappliedBytes).openData(localRecordValidator);
   }
 
-  private Result openData() {
+  private Result openData(Consumer<Map<String, ByteString>> localRecordValidator) {
     try (CheckpointSnapshot readOnlyStore = storage.openReadOnlyStore()) {
       readMetadata(new MetadataMirror(readOnlyStore));
     }
+    localRecordValidator.accept(localRecords);
     FileSystem fileSystem = storage.openWalFileSystem();
     WriteAheadLog wal = null;
     try {

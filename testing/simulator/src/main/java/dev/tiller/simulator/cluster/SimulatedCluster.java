@@ -47,6 +47,7 @@ public final class SimulatedCluster {
   private final List<String> seedAddresses;
   private @Nullable SimulatedBroker absentBroker;
   private final List<SimulatedBroker> brokers = new ArrayList<>();
+  private String clusterId = "";
   private final int replicaCount;
   private int copyCount;
   private final ClusterCredential credential;
@@ -81,7 +82,7 @@ public final class SimulatedCluster {
     hostPrefix = "broker";
     seedAddresses = listAddresses(hostPrefix, brokerCount);
     operatorClient = startBrokers("operator");
-    awaitResult(
+    clusterId = awaitResult(
         getAdmin()
             .initCluster(seedAddresses, ClusterOptions.DEFAULT.withReplicaCount(replicaCount)));
   }
@@ -120,7 +121,14 @@ public final class SimulatedCluster {
   public void addBroker() {
     String host = hostPrefix + (brokers.size() + 1);
     Supplier<BrokerIdentity> identity =
-        () -> new BrokerIdentity(host + ":1", host + ":1", "", listBrokerSeeds(), credential);
+        () ->
+            new BrokerIdentity(
+                host + ":1",
+                host + ":1",
+                "",
+                listBrokerSeeds(),
+                credential,
+                chooseClusterId(host + ":1"));
     SimulatedBroker broker = new SimulatedBroker(shared, host, identity);
     brokers.add(broker);
     broker.startProcess();
@@ -254,6 +262,13 @@ public final class SimulatedCluster {
 
   private String getRootToken() {
     return credential.isEnabled() ? credential.deriveRootToken() : "";
+  }
+
+  /** Names the cluster to each broker that a majority of its seeds may no longer lead there. */
+  private String chooseClusterId(String address) {
+    boolean isListed =
+        seedAddresses.contains(address) && brokers.stream().noneMatch(SimulatedBroker::isRemoved);
+    return isListed ? "" : clusterId;
   }
 
   /** Extends the first seeds until two of them are running members, as an operator must. */

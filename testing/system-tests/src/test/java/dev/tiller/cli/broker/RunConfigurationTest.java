@@ -29,6 +29,7 @@ class RunConfigurationTest {
           "http-listen",
           "advertise",
           "seeds",
+          "cluster-id",
           "zone",
           "insecure",
           "security-dir",
@@ -50,6 +51,7 @@ class RunConfigurationTest {
       listen = 0.0.0.0:7400       | --insecure
       http-listen = 0.0.0.0:7401  | --insecure
       http-listen = 127.0.0.1:7400| must differ
+      cluster-id = production     | 16 hexadecimal digits
       insecure = yes              | must be true or false
       zone = "a"                  | quotes
       zone = a # first            | trailing comment

@@ -1,8 +1,12 @@
 package dev.tiller.cli.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.security.ClusterCredential;
@@ -20,6 +24,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -47,6 +53,43 @@ final class StoredDataArchive {
         Files.copy(input, file);
       }
     }
+  }
+
+  /**
+   * Returns why a broker with {@code clusterId} refuses {@code dataDirectory}, which must not
+   * change.
+   */
+  static String getStartRefusal(Path dataDirectory, String clusterId) throws IOException {
+    String address = HOST + ":" + PORT;
+    BrokerIdentity identity =
+        new BrokerIdentity(address, address, "", List.of(), ClusterCredential.NONE, clusterId);
+    Map<Path, HashCode> expectedHashes = hashStoreFiles(dataDirectory);
+
+    Throwable refusal =
+        catchThrowable(() -> startBroker(dataDirectory, identity, error -> {}).close());
+
+    assertThat(refusal).isInstanceOf(IllegalArgumentException.class);
+    assertThat(hashStoreFiles(dataDirectory)).isNotEmpty().isEqualTo(expectedHashes);
+    return refusal.getMessage();
+  }
+
+  private static Map<Path, HashCode> hashStoreFiles(Path dataDirectory) throws IOException {
+    Map<Path, HashCode> hashes = new TreeMap<>();
+    try (Stream<Path> paths = Files.walk(dataDirectory.resolve("store"))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        hashes.put(file, MoreFiles.asByteSource(file).hash(Hashing.sha256()));
+      }
+    }
+    return hashes;
+  }
+
+  private static BrokerServer startBroker(
+      Path directory, BrokerIdentity identity, Consumer<Throwable> haltAction) {
+    return new BrokerServer(
+        new BrokerServer.Configuration(
+            directory, identity, BrokerSettings.DEFAULT, TlsContexts.DISABLED),
+        new SimpleMeterRegistry(),
+        haltAction);
   }
 
   static void runBroker(Path dataDirectory, Consumer<TillerClient> action) {
@@ -100,12 +143,7 @@ final class StoredDataArchive {
         String address = host + ":" + (PORT + brokers.size());
         BrokerIdentity identity =
             new BrokerIdentity(address, address, "", List.of(), ClusterCredential.NONE);
-        brokers.add(
-            new BrokerServer(
-                new BrokerServer.Configuration(
-                    directory, identity, BrokerSettings.DEFAULT, TlsContexts.DISABLED),
-                new SimpleMeterRegistry(),
-                fatalErrors::add));
+        brokers.add(startBroker(directory, identity, fatalErrors::add));
       }
       action.accept(client);
     } finally {

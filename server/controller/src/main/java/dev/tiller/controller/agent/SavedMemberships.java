@@ -1,0 +1,42 @@
+package dev.tiller.controller.agent;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.RecordKeys;
+import dev.tiller.controller.wire.SavedMembership;
+import java.util.Map;
+
+/** Reads the local record with a broker's ID and metadata cache. */
+public final class SavedMemberships {
+  private SavedMemberships() {}
+
+  /**
+   * Checks that a broker may start on the data directory with {@code localRecords}.
+   *
+   * @param expectedClusterId empty for any cluster
+   * @throws IllegalArgumentException if it may not
+   */
+  public static void checkStartAllowed(
+      Map<String, ByteString> localRecords, String expectedClusterId) {
+    ByteString encoded = localRecords.get(RecordKeys.MEMBERSHIP_RECORD_NAME);
+    if (encoded == null) {
+      return;
+    }
+    ClusterMetadata metadata = ClusterMetadata.fromRecords(parseRecord(encoded).getRecordsList());
+    String clusterId = metadata.getCluster().getClusterId();
+    if (!expectedClusterId.isEmpty() && !expectedClusterId.equals(clusterId)) {
+      throw new IllegalArgumentException(
+          "cluster-id is %s but the data directory belongs to cluster %s"
+              .formatted(expectedClusterId, clusterId));
+    }
+  }
+
+  static SavedMembership parseRecord(ByteString encoded) {
+    try {
+      return SavedMembership.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("the broker's membership record is malformed", exception);
+    }
+  }
+}
