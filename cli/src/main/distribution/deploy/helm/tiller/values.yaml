@@ -1,7 +1,7 @@
 # Required: an image built from deploy/Dockerfile, with its tag.
 image: ""
 
-# Drain and remove the last brokers before you lower this.
+# At least 3, or 1 for a cluster that cannot grow. Drain and remove the last brokers before you lower this.
 brokerCount: 3
 
 security:

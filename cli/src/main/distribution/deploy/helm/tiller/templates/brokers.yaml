@@ -1,3 +1,6 @@
+{{- if eq (int .Values.brokerCount) 2 }}
+{{- fail "brokerCount must be 1, or at least 3" }}
+{{- end }}
 {{- $secured := not .Values.security.insecure }}
 {{- $scheme := ternary "HTTPS" "HTTP" $secured }}
 apiVersion: apps/v1
@@ -74,7 +77,7 @@ spec:
             httpGet: {path: /readyz, port: web, scheme: {{ $scheme }}}
             periodSeconds: 2
             timeoutSeconds: 5
-          {{- /* A cluster formed with fewer brokers keeps one replica per shard, so no stop becomes safe. */}}
+          {{- /* A single broker is never safe to stop, also after brokerCount was raised. */}}
           {{- if ge (int .Values.brokerCount) 3 }}
           lifecycle:
             preStop:

@@ -53,7 +53,7 @@ public final class ClusterCommand {
         names = "--replicas",
         paramLabel = "COUNT",
         description =
-            "1, 3 or 5 replicas per shard. Default: 3, or 1 with fewer than three brokers.")
+            "3 or 5 replicas per shard. Default: 3. A single broker has 1, and no other can join it.")
     private int replicaCount;
 
     @ArgGroup(exclusive = false, heading = "%nRestore:%n")

@@ -3,7 +3,8 @@ package dev.tiller.client.admin;
 /**
  * The settings of a new cluster.
  *
- * @param replicaCount 1, 3 or 5 replicas per shard; 0 selects 3, or 1 for fewer than three brokers
+ * @param replicaCount 3 or 5 replicas per shard, or 1 for a single broker, which no other can join;
+ *     0 selects 3 or 1
  */
 public record ClusterOptions(int replicaCount) {
   /** Lets the number of brokers decide. */

@@ -2,12 +2,16 @@ package dev.tiller.controller;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.Addresses;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that the controller and the agents share. Each throws {@link RefusalException}. */
 public final class RequestChecks {
@@ -66,11 +70,29 @@ public final class RequestChecks {
           FailureCode.INVALID_REQUEST,
           "%s is %d but must be 1, 3 or 5".formatted(parameter, replicaCount));
     }
+    if (brokerCount == 2 || (replicaCount == 1 && brokerCount > 1)) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST,
+          ("%s is %d and the broker count is %d, but a cluster has either one broker with one replica,"
+                  + " or at least three of each")
+              .formatted(parameter, replicaCount, brokerCount));
+    }
     if (replicaCount > brokerCount) {
       throw new RefusalException(
           FailureCode.INVALID_REQUEST,
           "%s is %d but the broker count is %d".formatted(parameter, replicaCount, brokerCount));
     }
+  }
+
+  /** Returns the refusal of another broker in {@code cluster}, or null. */
+  public static @Nullable Failure checkJoinAllowed(ClusterRecord cluster) {
+    return cluster.getReplicaCount() > 1
+        ? null
+        : Failures.create(
+            FailureCode.CONFLICT,
+            ("cluster %s has one replica per shard, which allows only one broker;"
+                    + " stop it, and migrate it with \"tiller cluster recover --replicas 3\"")
+                .formatted(cluster.getClusterId()));
   }
 
   /** Requires the form {@code host:port}. */

@@ -68,23 +68,6 @@ class AddressCheckTest {
   }
 
   @Test
-  void refusalsOfAPeerThatHasStoppedDoNotKeepABrokerDown() {
-    FakeCluster pair = FakeCluster.startCluster(2, 1);
-    FakeBroker broker = pair.getBroker(1);
-    FakeBroker peer = pair.getBroker(2);
-    peer.resolvedAddresses.put(broker.address, "other:7400");
-    broker.killProcess();
-    broker.startProcess();
-    pair.loop.advanceMs(20_000);
-    assertThat(pair.getStatus().getBrokers(0).getUp()).isFalse();
-
-    peer.killProcess();
-    pair.loop.advanceMs(10_000);
-
-    assertThat(pair.getStatus().getBrokers(0).getUp()).as("up without a peer").isTrue();
-  }
-
-  @Test
   void stoppedPeerIsNoEvidenceOfAnUnreachableAddress() {
     cluster.getBroker(3).killProcess();
     FakeBroker broker = cluster.getBroker(4);

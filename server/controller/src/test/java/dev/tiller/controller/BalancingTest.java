@@ -101,15 +101,6 @@ class BalancingTest {
   }
 
   @Test
-  void movesSingleReplicas() {
-    FakeCluster cluster = FakeCluster.startCluster(1, 1);
-    cluster.addBrokers(2);
-    cluster.loop.advanceMs(30_000);
-
-    assertThat(cluster.brokers).allMatch(broker -> broker.listLedShards().size() == 1);
-  }
-
-  @Test
   void leavesAHotKeyInPlace() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     cluster.addQueueLoad(cluster.createQueue("hot"), 20_000, 1);

@@ -8,10 +8,12 @@ import dev.tiller.controller.agent.AgentConfiguration;
 import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.JoinCluster;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.ClusterReport;
+import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.InitCluster;
@@ -35,7 +37,7 @@ class BootstrapTest {
   private final FakeCluster cluster = new FakeCluster(ControlSettings.DEFAULT, 1);
 
   @ParameterizedTest
-  @CsvSource({"1, 0, 1", "2, 0, 1", "3, 0, 3", "4, 1, 1", "7, 5, 5"})
+  @CsvSource({"1, 0, 1", "3, 0, 3", "4, 0, 3", "7, 5, 5"})
   void initCreatesEveryShardWithItsFullMembership(
       int brokerCount, int requestedCount, int expectedCount) {
     cluster.addBrokers(brokerCount);
@@ -112,7 +114,7 @@ class BootstrapTest {
     cluster.addBrokers(3);
     cluster.initialize(cluster.brokers, 3);
 
-    assertThat(cluster.initialize(cluster.brokers, 1).getFailure().getCode())
+    assertThat(cluster.initialize(cluster.brokers.subList(0, 1), 1).getFailure().getCode())
         .isEqualTo(FailureCode.CONFLICT);
   }
 
@@ -279,6 +281,54 @@ class BootstrapTest {
     assertThat(cluster.lookUpQueue(emptied, "orders").getQueue().getQueueId()).isEqualTo(queueId);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2, 1", "2, 3", "3, 1", "5, 1"})
+  void initRefusesTwoBrokersAndOneReplicaOnSeveral(int brokerCount, int replicaCount) {
+    cluster.addBrokers(brokerCount);
+
+    Failure failure = cluster.initialize(cluster.brokers, replicaCount).getFailure();
+
+    assertThat(failure.getCode()).isEqualTo(FailureCode.INVALID_REQUEST);
+    assertThat(failure.getDetail()).contains("either one broker with one replica");
+    assertThat(cluster.brokers).allMatch(broker -> broker.agent.getClusterId().isEmpty());
+  }
+
+  @Test
+  void noBrokerJoinsASingleBroker() {
+    cluster.addBrokers(2);
+    FakeBroker joiner = cluster.brokers.get(1);
+    joiner.killProcess();
+    cluster.initialize(cluster.brokers.subList(0, 1), 0);
+    joiner.configuredClusterId = cluster.getBroker(1).agent.getClusterId();
+
+    joiner.startProcess();
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(joiner.agent.getClusterId()).isEmpty();
+    assertThat(cluster.getStatus().getBrokersList()).hasSize(1);
+  }
+
+  /** A broker of the previous release asks without checking the replica count. */
+  @Test
+  void controllerOfASingleBrokerRefusesAJoin() {
+    cluster.addBrokers(1);
+    cluster.initialize(cluster.brokers, 0);
+    JoinCluster.Builder join =
+        JoinCluster.newBuilder()
+            .setClusterId(cluster.getBroker(1).agent.getClusterId())
+            .setAddress("broker2:7400");
+
+    ControllerRequest.Builder request =
+        ControllerRequest.newBuilder()
+            .setInternal(InternalRequest.newBuilder().setJoinCluster(join).build().toByteString());
+
+    Response response =
+        cluster.awaitResponse(cluster.startControllerCall(request, TestPrincipal.BROKER));
+
+    assertThat(response.getFailure().getDetail()).contains("tiller cluster recover --replicas 3");
+    assertThat(cluster.getStatus().getBrokersList()).hasSize(1);
+  }
+
   @Test
   void laterBrokerJoinsThroughASeed() {
     cluster.addBrokers(4);
@@ -292,21 +342,22 @@ class BootstrapTest {
 
   @Test
   void brokersFindAControllerThatMovedAfterTheirCachesWereSaved() {
-    cluster.addBrokers(4);
-    cluster.brokers.subList(1, 3).forEach(FakeBroker::killProcess);
-    cluster.initialize(cluster.brokers.subList(0, 1), 1);
+    cluster.addBrokers(6);
+    List<FakeBroker> formerVoters = cluster.brokers.subList(0, 3);
+    cluster.initialize(formerVoters, 3);
     cluster.loop.advanceMs(1500);
-    cluster.executeRequest(FakeCluster.createDrainRequest(1));
-    cluster.loop.advanceMs(2500);
-    assertThat(cluster.shards.get(0).voterIds).containsExactly(2);
+    cluster.brokers.forEach(broker -> broker.diskWritable = new CompletableFuture<>());
+    formerVoters.forEach(
+        broker -> cluster.executeRequest(FakeCluster.createDrainRequest(broker.brokerId)));
+    cluster.loop.advanceMs(20_000);
+    assertThat(cluster.shards.get(0).voterIds).containsExactly(4, 5, 6);
 
-    List<FakeBroker> members = List.of(cluster.getBroker(1), cluster.getBroker(2));
-    members.forEach(FakeBroker::killProcess);
-    cluster.getBroker(1).replicas.remove(0);
-    members.forEach(FakeBroker::startProcess);
+    cluster.brokers.forEach(FakeBroker::killProcess);
+    formerVoters.forEach(broker -> broker.replicas.remove(0));
+    cluster.brokers.forEach(FakeBroker::startProcess);
     cluster.loop.advanceMs(10_000);
 
-    assertThat(cluster.getStatus().getBrokersList()).hasSize(2).allMatch(BrokerReport::getUp);
+    assertThat(cluster.getStatus().getBrokersList()).hasSize(6).allMatch(BrokerReport::getUp);
   }
 
   @Test

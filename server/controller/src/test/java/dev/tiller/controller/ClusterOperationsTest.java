@@ -126,24 +126,6 @@ class ClusterOperationsTest {
     assertThat(getShard(0).getHealth()).isEqualTo(ShardReport.Health.HEALTHY);
   }
 
-  @Test
-  void controllerOfAnUnreplicatedClusterShrinksToOneVoter() {
-    FakeCluster unreplicated = new FakeCluster(ControlSettings.DEFAULT, 3);
-    unreplicated.addBrokers(6);
-    assertThat(unreplicated.initialize(unreplicated.brokers, 1).hasFailure()).isFalse();
-    unreplicated.loop.advanceMs(10_000);
-    assertThat(unreplicated.shards.get(0).voterIds).hasSize(5);
-
-    unreplicated.executeRequest(
-        ControllerRequest.newBuilder()
-            .setConfigureCluster(ConfigureCluster.newBuilder().setControllerReplicaCount(1)));
-    unreplicated.loop.advanceMs(10_000);
-
-    ShardReport controller = unreplicated.getStatus().getShards(0);
-    assertThat(controller.getRoute().getReplicaIdsCount()).isEqualTo(1);
-    assertThat(controller.getHealth()).isEqualTo(ShardReport.Health.HEALTHY);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void controllerDoesNotGrowForABrokerThatIsSlowOrUnreachable(boolean isSlow) {
@@ -178,7 +160,13 @@ class ClusterOperationsTest {
         ClusterRecord.newBuilder().setReplicaCount(3).setControllerReplicaCount(1).build();
 
     assertThat(cluster.callController(request).getFailure().getDetail())
-        .contains("controller_replica_count is 1", "replica count 3");
+        .contains("controller_replica_count is 1", "at least three");
+    FakeCluster larger = new FakeCluster(ControlSettings.DEFAULT, 1);
+    larger.addBrokers(5);
+    larger.initialize(larger.brokers, 5);
+    request.getConfigureClusterBuilder().setControllerReplicaCount(3);
+    assertThat(larger.callController(request).getFailure().getDetail())
+        .contains("controller_replica_count is 3", "replica count 5");
     assertThat(
             ClusterMetadata.chooseControllerReplicaCount(
                 storedByEarlierRelease, Collections.nCopies(5, BrokerRecord.getDefaultInstance())))

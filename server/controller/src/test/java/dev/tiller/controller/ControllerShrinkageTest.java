@@ -25,12 +25,16 @@ class ControllerShrinkageTest {
 
   private List<Integer> shrinkAfterEmptyingDisks(int... brokerIds) {
     cluster.addBrokers(5);
-    cluster.initialize(cluster.brokers, 1);
+    cluster.initialize(cluster.brokers, 3);
     cluster.loop.advanceMs(2000);
     for (int brokerId : brokerIds) {
       FakeBroker broker = cluster.getBroker(brokerId);
       broker.killProcess();
+      FakeShard waitingShard = broker.replicas.lastEntry().getValue();
       broker.wipeDisk();
+      // The shard loses a second disk, so that it waits for this broker's data.
+      waitingShard.holderIds.clear();
+      cluster.electLeader(waitingShard);
       broker.startProcess();
       cluster.loop.advanceMs(5000);
       broker.addReplica(cluster.shards.get(0));

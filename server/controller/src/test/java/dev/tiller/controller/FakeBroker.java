@@ -17,7 +17,6 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.shard.replica.MoveTarget;
-import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
@@ -217,8 +216,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         shard.awaitedBrokers,
         leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
         shard.waitingSendCount,
-        shard.storedBytes,
-        0);
+        shard.storedBytes);
   }
 
   @Override
@@ -301,11 +299,6 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {}
-
-  @Override
-  public CompletableFuture<Boolean> setPeerConfirmation(PeerConfirmation confirmation) {
-    return CompletableFuture.completedFuture(false);
-  }
 
   @Override
   public long getFreeDiskBytes() {

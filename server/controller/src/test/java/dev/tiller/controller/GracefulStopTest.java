@@ -2,8 +2,6 @@ package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.protocol.wire.ConfigureCluster;
-import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ShardReport;
 import java.util.List;
 import java.util.Optional;
@@ -37,12 +35,8 @@ class GracefulStopTest {
 
   @Test
   void singleReplicaIsTheReasonOnlyIfNoOtherFaultRemains() {
-    cluster.addBrokers(3);
+    cluster.addBrokers(1);
     formCluster(1);
-    cluster.executeRequest(
-        ControllerRequest.newBuilder()
-            .setConfigureCluster(ConfigureCluster.newBuilder().setControllerReplicaCount(3)));
-    cluster.loop.advanceMs(20_000);
     FakeBroker broker = cluster.getBroker(1);
     assertThat(checkSafeToStop(broker).orElseThrow()).contains(UNREPLICATED);
 

@@ -69,26 +69,6 @@ class MoveReplanningTest {
   }
 
   @Test
-  void onlyVoterConfirmsACancellationInARestoredTerm() {
-    FakeCluster single = FakeCluster.startCluster(1, 1);
-    single.executeRequest(
-        ControllerRequest.newBuilder()
-            .setConfigureCluster(ConfigureCluster.newBuilder().setBalancingEnabled(false)));
-    single.addBrokers(1);
-    single.loop.advanceMs(2100);
-    single.movesPaused = true;
-    FakeShard moved = single.shards.get(1);
-    single.executeRequest(ClusterOperationsTest.createMoveRequest(moved.shardId, 1, 2));
-    assertThat(moved.getLearnerIds()).containsExactly(2);
-    single.executeRequest(FakeCluster.createDrainRequest(2));
-
-    moved.term--;
-    single.loop.advanceMs(10_000);
-
-    assertThat(single.getStatus().getBrokers(1).getReplicaCount()).isZero();
-  }
-
-  @Test
   void lateCommandDoesNotResumeACancelledMove() {
     cluster.movesPaused = true;
     startMove();

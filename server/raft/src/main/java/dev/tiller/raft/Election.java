@@ -336,7 +336,6 @@ final class Election {
 
   private boolean canCampaign() {
     return log.getMembership().getVotersCount() > 0
-        && !local.isSuspended()
         && !log.isBehindTombstone()
         && !log.getMetadata().isIncomplete()
         && !log.isDiskStalled();

@@ -16,7 +16,6 @@ final class LocalReplica {
   private Verification earlierVerification = Verification.UNVERIFIED;
 
   private long verifiedIndex;
-  private boolean isSoleVoterSuspended;
   private boolean hasAllCommittedEntries;
 
   LocalReplica(
@@ -60,22 +59,6 @@ final class LocalReplica {
 
   boolean isSoleVoter() {
     return log.getMembership().getVotersCount() == 1 && isVoter();
-  }
-
-  boolean isSuspended() {
-    return isSoleVoterSuspended && isSoleVoter();
-  }
-
-  void suspendSoleVoter() {
-    if (isSoleVoter() && isVerified()) {
-      isSoleVoterSuspended = true;
-      verification = earlierVerification;
-      claim = claim.withBarrierIndex(0);
-    }
-  }
-
-  void resumeSoleVoter() {
-    isSoleVoterSuspended = false;
   }
 
   /**
@@ -162,6 +145,5 @@ final class LocalReplica {
     }
     verification = Verification.VERIFIED;
     claim = newClaim;
-    resumeSoleVoter();
   }
 }

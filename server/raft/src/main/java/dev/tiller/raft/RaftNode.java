@@ -80,24 +80,6 @@ public final class RaftNode {
             && LogPosition.of(tombstone).isBefore(LogPosition.of(request)));
   }
 
-  /**
-   * Keeps a sole voter from trusting its disk. It is unverified, and does not campaign alone until
-   * {@link #resumeSoleVoter}, a vouch or another leader's barrier entry. Call it before any input.
-   */
-  public void suspendSoleVoter() {
-    local.suspendSoleVoter();
-  }
-
-  /** Reports that the group has had no later membership than the one in this log. */
-  public void resumeSoleVoter() {
-    local.resumeSoleVoter();
-    startElection();
-  }
-
-  public boolean isSuspended() {
-    return local.isSuspended();
-  }
-
   /** Releases the entries in memory. The node must get no further input. */
   public void close() {
     log.releaseEntries();

@@ -9,13 +9,11 @@ import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
 import dev.tiller.shard.DiskReserve;
-import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -45,9 +43,6 @@ final class HostContext {
 
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
-
-  volatile PeerConfirmation peerConfirmation =
-      new PeerConfirmation(List.of(), Set.of(), Map.of(), List.of());
 
   HostContext(HostEnvironment environment, Recovery.Result recovered) {
     this.environment = environment;

@@ -93,9 +93,6 @@ final class LocalShard {
                   recovered.getBuffers(),
                   recovered.getRaftState()),
               Verification.UNVERIFIED);
-      if (!restored.isConfirmedBy(host.peerConfirmation)) {
-        restored.node.suspendSoleVoter();
-      }
       restored.start(checkpoint.getLeaderId() == loop.getBrokerId());
     } else if (isAbsenceExplained && !log.getHardState().getRemoved() && !log.hasLoss()) {
       startReplica(ShardCheckpoint.getDefaultInstance(), Verification.UNVERIFIED);

@@ -9,7 +9,6 @@ import dev.tiller.shard.replica.MoveTarget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 
 /**
@@ -34,7 +33,6 @@ final class MembershipDriver {
   private long lastProgressTick;
   private List<Integer> targetVoterIds = List.of();
   private int targetLeaderId;
-  private OptionalLong soleVoterProcessId = OptionalLong.empty();
   private long targetTerm;
 
   /** The last term with an attempt to transfer leadership to {@link #targetLeaderId}. */
@@ -64,7 +62,6 @@ final class MembershipDriver {
     }
     targetVoterIds = target.voterIds();
     targetLeaderId = target.leaderId();
-    soleVoterProcessId = target.soleVoterProcessId();
     targetTerm = node.getTerm();
     return true;
   }
@@ -206,17 +203,6 @@ final class MembershipDriver {
     return false;
   }
 
-  /** Returns whether the only target runs a process whose volume the controller has not checked. */
-  private boolean isSoleVoterUnconfirmed() {
-    if (soleVoterProcessId.isEmpty() || targetVoterIds.contains(brokerId)) {
-      return false;
-    }
-    long processId = soleVoterProcessId.getAsLong();
-    return processId == 0
-        || node.getStatus().followers().stream()
-            .noneMatch(follower -> follower.processId() == processId);
-  }
-
   private boolean isHandingOver() {
     return targetLeaderId != brokerId
         && targetVoterIds.contains(targetLeaderId)
@@ -228,10 +214,6 @@ final class MembershipDriver {
     Membership membership = node.getMembership();
     for (int learnerId : listSurplus(membership.getLearnersList())) {
       node.removeMember(learnerId);
-    }
-    if (isSoleVoterUnconfirmed()) {
-      node.addLearner(targetVoterIds.get(0));
-      return;
     }
     boolean isHandingOver = isHandingOver();
     List<Integer> joiningIds =

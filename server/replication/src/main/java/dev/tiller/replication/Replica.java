@@ -22,7 +22,6 @@ import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.SoleCopyMarker;
 import dev.tiller.shard.mutation.Split;
-import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.storage.CorruptionException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -163,18 +162,6 @@ final class Replica {
 
   boolean isOnlyVoter() {
     return node.getMembership().getVotersList().equals(List.of(loop.getBrokerId()));
-  }
-
-  /**
-   * Returns whether no other broker knows a move or a moved child that this replica lacks. An only
-   * voter checkpoints a split before the child starts. A split under an earlier membership can
-   * still be in the log, so the range counts only if the latest membership is applied.
-   */
-  boolean isConfirmedBy(PeerConfirmation confirmation) {
-    long membershipIndex = node.getMembership().getIndex();
-    return confirmation.confirmsMembership(shard.shardId, membershipIndex)
-        && (membershipIndex > node.getAppliedIndex()
-            || !confirmation.hasMovedChild(rows.getRange()));
   }
 
   boolean isCaughtUp() {

@@ -9,7 +9,6 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.replica.MoveTarget;
-import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
@@ -169,31 +168,6 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {
     host.exclusionIndexes = Map.copyOf(membershipIndexes);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> setPeerConfirmation(PeerConfirmation confirmation) {
-    host.peerConfirmation = confirmation;
-    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
-    for (ReplicaLoop loop : host.loops) {
-      CompletableFuture<Boolean> isWaiting = new CompletableFuture<>();
-      loop.eventLoop.execute(() -> isWaiting.complete(resumeSoleVoters(loop, confirmation)));
-      result = result.thenCombine(isWaiting, Boolean::logicalOr);
-    }
-    return result;
-  }
-
-  /** Resumes the replicas that {@code confirmation} covers, and returns whether another waits. */
-  private static boolean resumeSoleVoters(ReplicaLoop loop, PeerConfirmation confirmation) {
-    boolean isWaiting = false;
-    for (Replica replica : loop.shards.listReplicas()) {
-      if (replica.node.isSuspended() && replica.isConfirmedBy(confirmation)) {
-        replica.node.resumeSoleVoter();
-        replica.advance();
-      }
-      isWaiting |= replica.node.isSuspended();
-    }
-    return isWaiting;
   }
 
   @Override

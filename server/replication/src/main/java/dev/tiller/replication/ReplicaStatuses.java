@@ -4,15 +4,12 @@ import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.RaftStatus;
-import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
 import dev.tiller.shard.replica.ReplicaStatus.Members;
 import dev.tiller.shard.replica.ReplicaStatus.Role;
 import dev.tiller.shard.replica.ReplicaStatus.Stall;
 import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** Describes replicas in the control plane's types. */
 final class ReplicaStatuses {
@@ -58,30 +55,10 @@ final class ReplicaStatuses {
             .map(RaftStatus.FollowerStatus::replicaId)
             .filter(membership.getLearnersList()::contains)
             .toList(),
-        listAwaitedBrokers(replica, status),
+        status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),
         replica.getOperationCount(),
         session == null ? 0 : session.getWaitingSendCount(),
-        replica.rows.getStoredBytes(),
-        replica.node.getClaim().processId());
-  }
-
-  private static List<AwaitedBroker> listAwaitedBrokers(Replica replica, RaftStatus status) {
-    if (!replica.node.isSuspended()) {
-      return status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList();
-    }
-    ReplicaLoop loop = replica.shard.loop;
-    PeerConfirmation confirmation = loop.host.peerConfirmation;
-    return Stream.concat(
-            Stream.of(new AwaitedBroker(loop.getBrokerId(), WaitReason.UNVERIFIED)),
-            confirmation.pendingBrokerIds().stream()
-                .map(
-                    brokerId ->
-                        new AwaitedBroker(
-                            brokerId,
-                            confirmation.emptyBrokerIds().contains(brokerId)
-                                ? WaitReason.EMPTY
-                                : WaitReason.UNREACHABLE)))
-        .toList();
+        replica.rows.getStoredBytes());
   }
 
   private static Stall findStall(Replica leader) {

@@ -47,7 +47,6 @@ final class AgentRequestHandler {
   private final BooleanSupplier isStopping;
   private final BootstrapParticipant bootstrap;
   private final long incarnation;
-  private boolean areReplicasStarted;
 
   AgentRequestHandler(
       AgentContext context,
@@ -64,7 +63,6 @@ final class AgentRequestHandler {
   }
 
   void onReplicasStarted() {
-    areReplicasStarted = true;
     bootstrap.onReplicasStarted();
   }
 
@@ -156,7 +154,7 @@ final class AgentRequestHandler {
       case FETCH_METADATA ->
           sendInternalResponse(
               call, response.setMetadataPage(synchronizer.serveFetch(request.getFetchMetadata())));
-      case LIST_REPLICAS -> sendReplicaList(call, request.getListReplicas().getSoleVoterId());
+      case LIST_REPLICAS -> sendReplicaList(call);
       case GET_INCARNATION -> sendIncarnation(call, request.getGetIncarnation());
       case PREPARE_BOOTSTRAP ->
           sendInternalResponse(
@@ -173,31 +171,13 @@ final class AgentRequestHandler {
     }
   }
 
-  private void sendReplicaList(Call call, int soleVoterId) {
-    boolean isStarting = context.membership().getBrokerId() != 0 && !areReplicasStarted;
-    boolean isMetadataLost = context.membership().isMetadataLost();
+  private void sendReplicaList(Call call) {
     localView.pollReplicas(
         reports -> {
           InternalResponse.Builder response = InternalResponse.newBuilder();
           response
               .getReplicaListBuilder()
-              .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports)
-              .setControllerMembershipIndex(
-                  SoleControllerCheck.findMembershipIndex(context.metadata(), reports))
-              .setStarting(isStarting)
-              .setSavedRemovalCount(context.membership().getSavedRemovalCount())
-              .setMetadataLost(isMetadataLost)
-              .setLastBrokerId(context.metadata().getCluster().getLastBrokerId());
-          if (soleVoterId != 0) {
-            response
-                .getReplicaListBuilder()
-                .putAllMembershipIndexes(
-                    SoleControllerCheck.findOtherMembershipIndexes(
-                        context.metadata(), reports, soleVoterId))
-                .addAllOtherStartKeys(
-                    SoleControllerCheck.findOtherStartKeys(
-                        context.metadata(), reports, soleVoterId));
-          }
+              .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports);
           sendInternalResponse(call, response);
         });
   }

@@ -1,6 +1,7 @@
 package dev.tiller.controller.agent;
 
 import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
 import dev.tiller.controller.metadata.RecordKeys;
@@ -116,8 +117,13 @@ final class BootstrapParticipant {
   }
 
   private void joinCluster(long nonce, List<MetadataRecord> records, Runnable onCompleted) {
-    ClusterRecord cluster = ClusterMetadata.fromRecords(records).getCluster();
+    ClusterMetadata ordered = ClusterMetadata.fromRecords(records);
+    ClusterRecord cluster = ordered.getCluster();
     checkAttempt(nonce, cluster.getClusterId());
+    if (ordered.getBrokers().size() > 1) {
+      // A coordinator of the previous release allows one replica on several brokers.
+      RefusalException.throwIfPresent(RequestChecks.checkJoinAllowed(cluster));
+    }
     List<Row> otherControllerRows =
         cluster.hasRestore() ? restore.getCatalog(cluster.getClusterId()).otherRows() : List.of();
     context.membership().applyUpdate(new MetadataUpdate(records, true));

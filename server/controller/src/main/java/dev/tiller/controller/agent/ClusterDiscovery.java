@@ -1,5 +1,6 @@
 package dev.tiller.controller.agent;
 
+import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
 import dev.tiller.protocol.Failures;
@@ -112,10 +113,16 @@ final class ClusterDiscovery {
 
   private void adoptCluster(MetadataUpdate update) {
     // A bootstrap order may have filled the cache during the queries.
-    if (context.getClusterId().isEmpty()) {
+    if (!context.getClusterId().isEmpty()) {
+      finishAttempt(null);
+      return;
+    }
+    Failure refusal =
+        RequestChecks.checkJoinAllowed(ClusterMetadata.fromRecords(update.records()).getCluster());
+    if (refusal == null) {
       context.membership().applyUpdate(update);
     }
-    finishAttempt(null);
+    finishAttempt(refusal);
   }
 
   private void refuseJoin(String reason) {

@@ -72,11 +72,10 @@ final class ClusterInitialization {
     this.context = context;
     this.call = call;
     addresses = List.copyOf(request.getBrokerAddressesList());
-    int defaultReplicaCount = addresses.size() < 3 ? 1 : 3;
+    int defaultReplicaCount = addresses.size() == 1 ? 1 : 3;
     replicaCount = request.getReplicaCount() == 0 ? defaultReplicaCount : request.getReplicaCount();
     RefusalException.throwIfPresent(
         Validation.checkRange("broker count", addresses.size(), 1, RequestChecks.MAX_BROKER_COUNT));
-    RequestChecks.checkReplicaCount("replica_count", replicaCount, addresses.size());
     Set<String> distinctAddresses = new HashSet<>();
     for (String address : addresses) {
       RequestChecks.checkAddress(address);
@@ -85,6 +84,7 @@ final class ClusterInitialization {
             FailureCode.INVALID_REQUEST, "broker_addresses lists " + address + " twice");
       }
     }
+    RequestChecks.checkReplicaCount("replica_count", replicaCount, addresses.size());
     arbiterAddress = Collections.min(addresses);
   }
 

@@ -269,12 +269,9 @@ public final class ControlAgent implements AutoCloseable {
     LOGGER.info("Running as broker {} of cluster {}", getBrokerId(), getClusterId());
     context.environment().listener().onJoined(getClusterId(), getBrokerId());
     localView.publishExclusions();
-    SoleControllerCheck soleControllerCheck = new SoleControllerCheck(context);
-    soleControllerCheck.publishAnswers();
     context.environment().replicas().start(getBrokerId());
     areReplicasStarted = true;
     requestHandler.onReplicasStarted();
-    soleControllerCheck.pollBrokers();
     onTopologyChanged();
     heartbeats.start();
     synchronizer.requestRefresh();
@@ -291,7 +288,7 @@ public final class ControlAgent implements AutoCloseable {
   }
 
   private void onRemoved(List<ReplicaReport> reports) {
-    RemovalCheck check = new RemovalCheck(context, context.environment().listener()::onRemoved);
+    AgentListener listener = context.environment().listener();
     boolean hasShardData =
         reports.stream()
             .map(ReplicaReport::getRoute)
@@ -300,12 +297,12 @@ public final class ControlAgent implements AutoCloseable {
       LOGGER.warn(
           "Broker {}, whose ID came from a peer's cache, was removed from the cluster; the next start joins as a new broker",
           getBrokerId());
-      context.membership().discardSavedId(check::pollVoter);
+      context.membership().discardSavedId(listener::onRemoved);
     } else {
       LOGGER.warn(
           "Broker {} was removed from the cluster; empty its data directory to join again",
           getBrokerId());
-      check.pollVoter();
+      listener.onRemoved();
     }
   }
 }

@@ -22,7 +22,6 @@ import dev.tiller.shard.replica.SplitResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -155,7 +154,6 @@ final class HeartbeatSender {
             .setUnreachedMs(addressCheck.getUnreachedMs())
             .setLogDelayMs(logDelayMs.getAsLong())
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
-            .setSavedRemovalCount(context.membership().getSavedRemovalCount())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
             .addAllLoopTimes(context.environment().replicas().listLoopTimes())
@@ -267,12 +265,7 @@ final class HeartbeatSender {
     AgentEnvironment environment = context.environment();
     MoveTarget target =
         new MoveTarget(
-            change.getTargetVoterIdsList(),
-            change.getTargetLeaderId(),
-            change.getUrgent(),
-            change.hasSoleVoterProcessId()
-                ? OptionalLong.of(change.getSoleVoterProcessId())
-                : OptionalLong.empty());
+            change.getTargetVoterIdsList(), change.getTargetLeaderId(), change.getUrgent());
     CompletableFuture<Boolean> accepted = environment.replicas().changeMembership(shardId, target);
     if (shard.getRetargetVersion() != 0) {
       // A replica that refuses does not lead, and so has no earlier target either.

@@ -25,7 +25,6 @@ final class Membership {
   private int assignedBrokerId;
   private volatile int durableBrokerId;
   private int lastSavedBrokerId;
-  private int savedRemovalCount;
   private int savedRequiredVersion;
   private boolean isProvisional;
   private boolean isIdDiscarded;
@@ -57,19 +56,9 @@ final class Membership {
     return lastSavedBrokerId;
   }
 
-  /** Returns the number of brokers that the durable copy of the metadata has removed. */
-  int getSavedRemovalCount() {
-    return savedRemovalCount;
-  }
-
   /** Returns the protocol version that this broker requires of its peers even after a restart. */
   int getSavedRequiredVersion() {
     return savedRequiredVersion;
-  }
-
-  /** Returns whether the cache may lack what an earlier disk of this broker had saved. */
-  boolean isMetadataLost() {
-    return durableBrokerId == 0 || isProvisional;
   }
 
   void onRefreshedFromController() {
@@ -131,7 +120,6 @@ final class Membership {
     boolean needsSave = !update.records().stream().allMatch(this::changesOnlyHints);
     int previousLastBrokerId = metadata.getCluster().getLastBrokerId();
     int previousBrokerCount = metadata.getBrokers().size();
-    boolean hasCompletedJoin = update.records().stream().anyMatch(this::completesJoin);
     ClusterRecord previousCluster = metadata.getCluster();
     if (!metadata.applyUpdate(update)) {
       return;
@@ -142,9 +130,8 @@ final class Membership {
     if (assignedBrokerId != 0
         && (hasNewLevel
             || metadata.getCluster().getLastBrokerId() > previousLastBrokerId
-            || metadata.getBrokers().size() < previousBrokerCount
-            || hasCompletedJoin)) {
-      // Moves to a new broker wait for this, and SoleControllerCheck relies on the saved brokers.
+            || metadata.getBrokers().size() < previousBrokerCount)) {
+      // Moves to a new broker wait for this.
       saveMembership();
     } else if (assignedBrokerId != 0 && needsSave) {
       scheduleSave();
@@ -153,11 +140,6 @@ final class Membership {
         || update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
       onTopologyChanged.run();
     }
-  }
-
-  private boolean completesJoin(MetadataRecord record) {
-    BrokerRecord cached = metadata.findBroker(record.getBroker().getBrokerId());
-    return cached != null && cached.getJoining() && !record.getBroker().getJoining();
   }
 
   /** A new leader or move target is not worth rewriting a cache of megabytes. */
@@ -181,7 +163,6 @@ final class Membership {
     metadata.applyUpdate(new MetadataUpdate(saved.getRecordsList(), true));
     isProvisional = saved.getProvisional();
     lastSavedBrokerId = getLastConfirmedBrokerId();
-    savedRemovalCount = metadata.countRemovedBrokers();
     savedRequiredVersion = metadata.getCluster().getRequiredVersion();
     assignedBrokerId = saved.getBrokerId();
     durableBrokerId = assignedBrokerId;
@@ -210,7 +191,6 @@ final class Membership {
 
   private void saveMembership(Runnable onSaved) {
     int lastBrokerId = getLastConfirmedBrokerId();
-    int removalCount = metadata.countRemovedBrokers();
     int requiredVersion = metadata.getCluster().getRequiredVersion();
     nextSaveMs =
         environment.loop().getMonotonicMs() + configuration.settings().cacheSaveIntervalMs();
@@ -227,7 +207,6 @@ final class Membership {
             .putRecord(RecordKeys.MEMBERSHIP_RECORD_NAME, saved.toByteString()),
         unused -> {
           lastSavedBrokerId = Math.max(lastSavedBrokerId, lastBrokerId);
-          savedRemovalCount = Math.max(savedRemovalCount, removalCount);
           savedRequiredVersion = Math.max(savedRequiredVersion, requiredVersion);
           durableBrokerId = assignedBrokerId;
           joinActions.forEach(Runnable::run);

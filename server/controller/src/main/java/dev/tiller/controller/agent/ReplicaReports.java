@@ -49,7 +49,6 @@ final class ReplicaReports {
         .setOperationCount(status.operationCount())
         .setWaitingSendCount(status.waitingSendCount())
         .setStoredBytes(status.approximateBytes())
-        .setProcessId(status.processId())
         .build();
   }
 

@@ -175,10 +175,6 @@ public final class ClusterMetadata implements Catalog {
     return Collections.unmodifiableCollection(brokers.values());
   }
 
-  public int countRemovedBrokers() {
-    return getCluster().getLastBrokerId() - getBrokers().size();
-  }
-
   /** Returns a broker, or null if there is none. Thread-safe. */
   public @Nullable BrokerRecord findBroker(int brokerId) {
     return brokers.get(brokerId);

@@ -51,8 +51,7 @@ final class RepairPlanner {
       return shard.voters.stream()
               .filter(voter -> !shard.currentVoters.contains(voter))
               .anyMatch(voter -> voter.view.isUnfitAsTarget(shard.view))
-          || removesWrongVoter(shard)
-          || shard.voters.stream().anyMatch(voter -> isUnfitAsSoleVoter(shard, voter));
+          || removesWrongVoter(shard);
     }
     return shard.voters.size() != shard.view.replicaCount()
         || shard.view.record().getLearnerIdsCount() > 0
@@ -64,15 +63,6 @@ final class RepairPlanner {
     return shard.voters.stream().anyMatch(voter -> voter.view.state() == BrokerView.State.FAILED)
         && shard.currentVoters.stream()
             .anyMatch(voter -> !shard.voters.contains(voter) && !voter.view.isLeaving());
-  }
-
-  /** Mounting its volume would hide the only replica, so even a draining voter is preferable. */
-  private static boolean isUnfitAsSoleVoter(ProjectedShard shard, ProjectedBroker voter) {
-    return shard.view.replicaCount() == 1
-        && voter.view.missingData()
-        && !shard.view.targetExempt()
-        && shard.currentVoters.stream()
-            .anyMatch(other -> other.view.isRunning() && !other.view.missingData());
   }
 
   private static long countFailedVoters(ProjectedShard shard) {
@@ -141,12 +131,10 @@ final class RepairPlanner {
       ProjectedShard shard, List<ProjectedBroker> voters) {
     // A late mount rolls a replica back, which three or more voters tolerate for one of them.
     boolean isRollbackTolerated =
-        shard.view.replicaCount() > 1
-            && voters.stream().filter(voter -> voter.view.missingData()).count() <= 1;
+        voters.stream().filter(voter -> voter.view.missingData()).count() <= 1;
     return Collections.max(
         voters,
-        Comparator.comparing((ProjectedBroker voter) -> isUnfitAsSoleVoter(shard, voter))
-            .thenComparing(voter -> voter.view.isLeaving())
+        Comparator.comparing((ProjectedBroker voter) -> voter.view.isLeaving())
             .thenComparing(voter -> voter.view.state())
             .thenComparing(voter -> voter.view.missingData() && !isRollbackTolerated)
             .thenComparingInt(voter -> voter.countInSameZone(voters))

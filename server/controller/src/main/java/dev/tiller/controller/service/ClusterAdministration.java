@@ -59,6 +59,7 @@ final class ClusterAdministration {
     if (metadata.findBrokerId(request.getAddress()) != 0) {
       return;
     }
+    RefusalException.throwIfPresent(RequestChecks.checkJoinAllowed(metadata.getCluster()));
     if (metadata.getBrokers().size() >= RequestChecks.MAX_BROKER_COUNT) {
       throw new RefusalException(
           FailureCode.QUOTA_EXCEEDED,
@@ -70,25 +71,19 @@ final class ClusterAdministration {
         BrokerRecord.newBuilder()
             .setBrokerId(brokerId)
             .setAddress(request.getAddress())
-            .setZone(request.getZone())
-            .setJoining(metadata.getCluster().getReplicaCount() == 1));
+            .setZone(request.getZone()));
     store.putCluster(metadata.getCluster().toBuilder().setLastBrokerId(brokerId));
   }
 
   void acceptHeartbeat(Call call, Heartbeat heartbeat) {
     checkClusterId(heartbeat.getClusterId());
     BrokerRecord broker = requireBroker(heartbeat.getBrokerId());
-    boolean isJoining = broker.getJoining() && heartbeat.getLastSavedBrokerId() == 0;
-    if (!broker.getZone().equals(heartbeat.getZone()) || broker.getJoining() != isJoining) {
-      store.putBroker(broker.toBuilder().setZone(heartbeat.getZone()).setJoining(isJoining));
+    if (!broker.getZone().equals(heartbeat.getZone())) {
+      store.putBroker(broker.toBuilder().setZone(heartbeat.getZone()));
     }
     observer.recordHeartbeat(heartbeat);
     heartbeat.getSplitFailuresList().forEach(operations.getSplits()::recordFailure);
     heartbeats.holdHeartbeat(call, heartbeat);
-    if (broker.getJoining() != isJoining) {
-      // A copy of a disk that still lists the broker as joining would accept it as emptied.
-      heartbeats.runAfterPropagation(() -> {});
-    }
   }
 
   void drainBroker(DrainBroker request) {
@@ -134,7 +129,6 @@ final class ClusterAdministration {
       RequestChecks.checkReplicaCount(
           "controller_replica_count", request.getControllerReplicaCount(), countUndrainedBrokers());
       if (request.getControllerReplicaCount() < cluster.getReplicaCount()) {
-        // A sole voter trusts its disk, so a copy from such a time would start a second controller.
         throw new RefusalException(
             FailureCode.INVALID_REQUEST,
             "controller_replica_count is %d, below the cluster's replica count %d"

@@ -32,17 +32,11 @@ final class ClusterReporter {
 
   private final ClusterMetadata metadata;
   private final ClusterObserver observer;
-  private final ShardOperations operations;
   private final long silentBrokerWaitMs;
 
-  ClusterReporter(
-      ClusterMetadata metadata,
-      ClusterObserver observer,
-      ShardOperations operations,
-      ControlSettings settings) {
+  ClusterReporter(ClusterMetadata metadata, ClusterObserver observer, ControlSettings settings) {
     this.metadata = metadata;
     this.observer = observer;
-    this.operations = operations;
     silentBrokerWaitMs = (long) RECONNECTION_MS + settings.heartbeatIntervalMs();
   }
 
@@ -201,15 +195,8 @@ final class ClusterReporter {
     }
     if (shard.getTargetVoterIdsCount() > 0) {
       reasons.add("moving to brokers " + shard.getTargetVoterIdsList());
-      operations.findAwaitedPeerId(shard).map(this::describeAwaitedPeer).ifPresent(reasons::add);
     }
     return String.join("; ", reasons);
-  }
-
-  private String describeAwaitedPeer(int brokerId) {
-    return "the move waits until broker %d has saved its targets%s"
-        .formatted(
-            brokerId, observer.isDown(brokerId) ? " (start, replace or remove that broker)" : "");
   }
 
   private String describeLag(int brokerId, ShardRoute route) {
@@ -255,11 +242,7 @@ final class ClusterReporter {
     String broker = "broker " + brokerId;
     ReplicaReport report = observer.findReport(brokerId, route.getShardId());
     if (report == null || report.getRoute().getStartKey() == report.getRoute().getEndKey()) {
-      return Optional.of(
-          broker
-              + (route.getReplicaIdsCount() == 1
-                  ? " lacks the shard's only replica"
-                  : " has an empty replica and needs a snapshot"));
+      return Optional.of(broker + " has an empty replica and needs a snapshot");
     }
     if (report.getEmptyVoterIdsList().contains(brokerId)) {
       return Optional.of(broker + " restarted with lost data");

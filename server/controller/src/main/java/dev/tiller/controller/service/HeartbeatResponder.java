@@ -125,36 +125,6 @@ final class HeartbeatResponder {
     }
   }
 
-  /**
-   * Runs {@code onSaved} once an only voter of the controller has all removals of brokers in the
-   * cache on its disk, or {@code onTimeout} after the broker timeout. After a restart, such a voter
-   * awaits each broker in that cache.
-   */
-  void runAfterRemovalsSaved(Runnable onSaved, Runnable onTimeout) {
-    pollSavedRemovals(
-        metadata.countRemovedBrokers(),
-        loop.getMonotonicMs() + settings.brokerTimeoutMs(),
-        onSaved,
-        onTimeout);
-  }
-
-  private void pollSavedRemovals(
-      int removalCount, long deadlineMs, Runnable onSaved, Runnable onTimeout) {
-    List<Integer> voterIds =
-        metadata.getShardAt(RouteKeys.CONTROLLER_KEY).getRoute().getReplicaIdsList();
-    if (voterIds.size() > 1
-        || observer.getHeartbeat(voterIds.get(0)).getSavedRemovalCount() >= removalCount) {
-      onSaved.run();
-    } else if (loop.getMonotonicMs() >= deadlineMs) {
-      onTimeout.run();
-    } else {
-      answerHeartbeat(voterIds.get(0));
-      loop.schedule(
-          settings.getCoalescingDelayMs(),
-          () -> pollSavedRemovals(removalCount, deadlineMs, onSaved, onTimeout));
-    }
-  }
-
   private void publishMetadata() {
     publishedVersion = propagationWaits.getLast().version();
     long propagatedVersion = publishedVersion;

@@ -92,21 +92,6 @@ final class MoveTargets {
         .collect(Collectors.toSet());
   }
 
-  /**
-   * Returns whether the move of {@code shard} could remove an intact voter and leave the only
-   * replica on a broker without its volume. That includes a target without a recent heartbeat.
-   */
-  boolean hasUnsafeSoleTarget(ShardRecord shard) {
-    if (shard.getTargetVoterIdsCount() != 1 || hasExemptTarget(shard.getRoute().getShardId())) {
-      return false;
-    }
-    int targetId = shard.getTargetVoterIds(0);
-    Set<Integer> missingDataIds = listBrokersMissingData();
-    return (missingDataIds.contains(targetId) || !observer.isUp(targetId))
-        && shard.getRoute().getReplicaIdsList().stream()
-            .anyMatch(id -> id != targetId && !missingDataIds.contains(id));
-  }
-
   /** Returns the brokers that the leader of {@code shard} has recently failed to reach. */
   List<Integer> listUnreachableTargetIds(ShardRecord shard) {
     return backoffEndsMs.keySet().stream()

@@ -61,7 +61,7 @@ final class RequestDispatcher {
     queues = new QueueCatalog(store, barrier, guard, loop, settings);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
-    reporter = new ClusterReporter(metadata, observer, operations, settings);
+    reporter = new ClusterReporter(metadata, observer, settings);
     cuts = new CutRounds(store, shards, loop, settings.brokerTimeoutMs());
     upgrades = new UpgradeFinalizer(store, observer, loop, settings);
     new PlanningLoop(metadata, observer, operations, heartbeats, queues, loop, settings)
@@ -106,9 +106,6 @@ final class RequestDispatcher {
       } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
         // A retry changes nothing, but must wait for the change that its first attempt made.
         confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
-      } else if (request.hasRemoveBroker()) {
-        rows.afterCommit(
-            () -> heartbeats.runAfterRemovalsSaved(respond, () -> failUnsavedRemoval(call)));
       } else {
         // A broker that misses a new queue or token asks for it.
         rows.afterCommit(respond);
@@ -135,12 +132,6 @@ final class RequestDispatcher {
         () ->
             heartbeats.runAfterPropagation(
                 () -> barrier.confirmVersion(version, onConfirmed, () -> failUnconfirmed(call))));
-  }
-
-  private static void failUnsavedRemoval(Call call) {
-    call.fail(
-        FailureCode.OUTCOME_UNKNOWN,
-        "the removal is recorded, and completes when the controller's broker saves its metadata cache");
   }
 
   private void failUnconfirmed(Call call) {

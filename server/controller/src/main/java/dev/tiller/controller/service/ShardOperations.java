@@ -6,21 +6,16 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.planner.Action;
-import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,9 +112,7 @@ final class ShardOperations {
     if (shard.getRetargetVersion() == 0
         || report == null
         || report.getRetargetVersion() != shard.getRetargetVersion()
-        // An only voter has no successor, and its term is lower only after a restore.
-        || (report.getTerm() < shard.getCommandedTerm()
-            && report.getRoute().getReplicaIdsCount() > 1)
+        || report.getTerm() < shard.getCommandedTerm()
         || report.getMembershipIndex() != shard.getMembershipIndex()) {
       return shard;
     }
@@ -165,9 +158,7 @@ final class ShardOperations {
         commands.add(getPendingCommand(shardId));
       } else if (report.getLeading()
           && shard.getTargetVoterIdsCount() > 0
-          && areTargetsSaved(shard)
-          && !observer.getMoveTargets().hasUnsafeSoleTarget(shard)
-          && findAwaitedPeerId(shard).isEmpty()) {
+          && areTargetsSaved(shard)) {
         if (report.getTerm() > shard.getCommandedTerm()) {
           store.putShard(shard.toBuilder().setCommandedTerm(report.getTerm()));
         }
@@ -176,31 +167,11 @@ final class ShardOperations {
                 .addAllTargetVoterIds(shard.getTargetVoterIdsList())
                 .setTargetLeaderId(shard.getTargetLeaderId())
                 .setUrgent(splits.isMoveUrgent(shardId));
-        findSoleVoterProcessId(shard).ifPresent(change::setSoleVoterProcessId);
         commands.add(
             ReplicaCommand.newBuilder().setShardId(shardId).setChangeMembership(change).build());
       }
     }
     return commands;
-  }
-
-  /**
-   * Returns the process whose heartbeat has shown that the move's only target has its volume, or 0
-   * until the target reports a replica. It is empty for several targets, or one of an earlier
-   * release.
-   */
-  private OptionalLong findSoleVoterProcessId(ShardRecord shard) {
-    if (shard.getTargetVoterIdsCount() != 1) {
-      return OptionalLong.empty();
-    }
-    ReplicaReport report =
-        observer.findReport(shard.getTargetVoterIds(0), shard.getRoute().getShardId());
-    if (report == null) {
-      return OptionalLong.of(0);
-    }
-    return report.getProcessId() == 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(report.getProcessId());
   }
 
   /**
@@ -223,28 +194,6 @@ final class ShardOperations {
             .toList();
     return 2 * unsavedIds.size() < voterIds.size()
         || unsavedIds.stream().allMatch(observer::isDown);
-  }
-
-  /**
-   * Returns the oldest other broker if {@code shard} and the controller have the same only voter,
-   * and that broker has not saved the move's targets. A copy of the voter's disk that lists any
-   * current peer lists that one, so after a restore it learns of the targets and awaits their
-   * answers.
-   */
-  Optional<Integer> findAwaitedPeerId(ShardRecord shard) {
-    List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
-    ShardRecord controller = requireNonNull(metadata.findShard(RouteKeys.CONTROLLER_SHARD_ID));
-    if (voterIds.size() > 1
-        || !voterIds.equals(controller.getRoute().getReplicaIdsList())
-        || voterIds.containsAll(shard.getTargetVoterIdsList())) {
-      return Optional.empty();
-    }
-    int newestId = Collections.max(shard.getTargetVoterIdsList());
-    return metadata.getBrokers().stream()
-        .map(BrokerRecord::getBrokerId)
-        .filter(id -> !voterIds.contains(id))
-        .min(Integer::compare)
-        .filter(id -> observer.getHeartbeat(id).getLastSavedBrokerId() < newestId);
   }
 
   private boolean isMoveComplete(ShardRecord shard) {

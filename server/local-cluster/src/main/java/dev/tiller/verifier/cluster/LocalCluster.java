@@ -137,6 +137,11 @@ public final class LocalCluster implements AutoCloseable {
           "the cluster in %s has the addresses %s; use the same base port and at least as many brokers"
               .formatted(directory, Files.readAllLines(addressFile)));
     }
+    if (!isNew && Files.readAllLines(addressFile).size() < Math.min(3, options.brokerCount)) {
+      throw new IllegalArgumentException(
+          "the cluster in %s has one replica per shard, so no broker can join it; use one broker, or another directory"
+              .formatted(directory));
+    }
     brokers.forEach(LocalBroker::start);
     // The brokers refuse a restore unless they are empty or already have that backup.
     if (isNew || options.restoreOptions != null) {
@@ -220,9 +225,12 @@ public final class LocalCluster implements AutoCloseable {
     private boolean gracefulShutdown;
 
     private Builder(int brokerCount) {
-      if (brokerCount < 1 || brokerCount > MAX_BROKER_COUNT) {
+      if (brokerCount < 1 || brokerCount == 2 || brokerCount > MAX_BROKER_COUNT) {
         throw new IllegalArgumentException(
-            "the broker count must be from 1 to " + MAX_BROKER_COUNT + ", but is " + brokerCount);
+            "the broker count must be 1, or from 3 to "
+                + MAX_BROKER_COUNT
+                + ", but is "
+                + brokerCount);
       }
       this.brokerCount = brokerCount;
     }

@@ -90,14 +90,6 @@ public interface ReplicaManager {
    */
   void setExclusionIndexes(Map<Integer, Long> membershipIndexes);
 
-  /**
-   * Updates the answers for which a restarted only voter waits: its disk may be a copy from before
-   * its shard grew or moved. Also call it before {@link #start}.
-   *
-   * @return whether such a replica still waits
-   */
-  CompletableFuture<Boolean> setPeerConfirmation(PeerConfirmation confirmation);
-
   /** Returns the free space of the data volume above its reserve. */
   long getFreeDiskBytes();
 

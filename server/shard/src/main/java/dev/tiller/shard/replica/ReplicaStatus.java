@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param operationCount the sum over every service that this replica has run since it started
  * @param waitingSendCount on a leader: the messages that wait for admission, here or in producers
  * @param approximateBytes the size of the rows, some seconds old
- * @param processId a random number that changes when the broker restarts
  */
 public record ReplicaStatus(
     int shardId,
@@ -36,8 +35,7 @@ public record ReplicaStatus(
     List<AwaitedBroker> awaitedBrokers,
     long operationCount,
     long waitingSendCount,
-    long approximateBytes,
-    long processId) {
+    long approximateBytes) {
 
   /** A replica's part in its shard. */
   public enum Role {

@@ -82,9 +82,10 @@ public final class SimulatedCluster {
     hostPrefix = "broker";
     seedAddresses = listAddresses(hostPrefix, brokerCount);
     operatorClient = startBrokers("operator");
-    clusterId = awaitResult(
-        getAdmin()
-            .initCluster(seedAddresses, ClusterOptions.DEFAULT.withReplicaCount(replicaCount)));
+    clusterId =
+        awaitResult(
+            getAdmin()
+                .initCluster(seedAddresses, ClusterOptions.DEFAULT.withReplicaCount(replicaCount)));
   }
 
   private SimulatedCluster(SimulatedCluster source, int brokerCount) {

@@ -29,7 +29,7 @@ final class ClusterOperator {
   }
 
   void addBroker() {
-    if (cluster.listBrokers().size() < MAX_BROKER_COUNT) {
+    if (cluster.getReplicaCount() > 1 && cluster.listBrokers().size() < MAX_BROKER_COUNT) {
       cluster.addBroker();
     }
   }

@@ -3,6 +3,7 @@ package dev.tiller.simulator.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.broker.security.ClusterCredential;
+import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
@@ -19,7 +20,7 @@ class WorkloadTest {
   private final SimulatedCluster cluster =
       LongStream.iterate(1, seed -> seed + 1)
           .mapToObj(WorkloadTest::createCluster)
-          .filter(candidate -> candidate.listBrokers().size() == 1)
+          .filter(candidate -> candidate.listBrokers().size() == 3)
           .findFirst()
           .orElseThrow();
   private final Scheduler scheduler = cluster.getScheduler();
@@ -31,12 +32,14 @@ class WorkloadTest {
   void clientThatKnowsOnlyRemovedBrokersIsRestarted() {
     scheduler.runForMs(STEP_MS);
     for (SimulatedProcess client : clients) {
-      cluster
-          .getNetwork()
-          .blockPath("broker1", client.getHost(), SimulatedCluster.PROGRESS_TIMEOUT_MS);
+      for (SimulatedBroker broker : cluster.listBrokers()) {
+        cluster
+            .getNetwork()
+            .blockPath(broker.toString(), client.getHost(), SimulatedCluster.PROGRESS_TIMEOUT_MS);
+      }
     }
 
-    replaceBrokerAndDrainQueues();
+    replaceBrokersAndDrainQueues();
 
     assertThat(clients).noneMatch(SimulatedProcess::isAlive);
   }
@@ -45,18 +48,21 @@ class WorkloadTest {
   void clientThatHasLearnedOfAMemberIsNotRestarted() {
     scheduler.runForMs(STEP_MS);
 
-    replaceBrokerAndDrainQueues();
+    replaceBrokersAndDrainQueues();
 
     assertThat(clients).allMatch(SimulatedProcess::isAlive);
   }
 
-  private void replaceBrokerAndDrainQueues() {
-    cluster.addBroker();
-    cluster.awaitSuccess(() -> cluster.getAdmin().drainBroker(1));
+  private void replaceBrokersAndDrainQueues() {
+    List<Integer> brokerIds = List.of(1, 2, 3);
+    brokerIds.forEach(id -> cluster.addBroker());
+    brokerIds.forEach(id -> cluster.awaitSuccess(() -> cluster.getAdmin().drainBroker(id)));
     scheduler.runForMs(STEP_MS);
-    cluster.awaitSuccess(() -> cluster.getAdmin().removeBroker(1));
+    brokerIds.forEach(id -> cluster.awaitSuccess(() -> cluster.getAdmin().removeBroker(id)));
     scheduler.runForMs(STEP_MS);
-    assertThat(cluster.listBrokers()).singleElement().hasToString("broker2");
+    assertThat(cluster.listBrokers())
+        .map(Object::toString)
+        .containsExactly("broker4", "broker5", "broker6");
 
     workload.drainQueues();
 

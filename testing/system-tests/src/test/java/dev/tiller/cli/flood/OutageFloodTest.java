@@ -7,7 +7,7 @@ import dev.tiller.cli.SharedCluster;
 import dev.tiller.cli.http.HttpCaller;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
-import dev.tiller.client.admin.ClusterOptions;
+import dev.tiller.client.admin.ClusterStatus.Health;
 import dev.tiller.client.admin.ClusterStatus.Shard;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.verifier.cluster.ChildProcess;
@@ -22,9 +22,11 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -58,24 +60,24 @@ class OutageFloodTest {
   private TillerClient client;
   private AdminClient admin;
   private BlockedWrites blockedWrites;
+  private List<Long> sinkBrokerKeys;
 
-  /** Has the only replicas of the sink and of a small client's queue. */
+  /** Leads the sink and a small client's queue, which have a majority on brokers 2 and 3. */
   private LocalBroker sinkBroker;
 
-  /** Has those of everything else, including the controller. */
+  /** Leads everything else, including the controller, which has a majority on brokers 0 and 1. */
   private LocalBroker mainBroker;
 
   @BeforeAll
   void startCluster() throws IOException {
     cluster =
-        LocalCluster.builder(2)
-            .clusterOptions(ClusterOptions.DEFAULT.withReplicaCount(1))
+        LocalCluster.builder(4)
             .configureBrokers(
                 broker ->
                     broker.addJvmFlags(SharedCluster.JVM_FLAGS).addJvmFlags(List.of("-Xmx1g")))
             .start();
     mainBroker = cluster.getBroker(0);
-    sinkBroker = cluster.getBroker(1);
+    sinkBroker = cluster.getBroker(3);
     Duration outageTimeout = FLOOD_DURATION.plus(SmallClient.TIMEOUT.multipliedBy(3));
     client = cluster.createClientBuilder().requestTimeout(outageTimeout).build();
     admin = client.getAdminClient();
@@ -83,7 +85,8 @@ class OutageFloodTest {
     for (String queue : List.of(SMALL_MAIN_QUEUE, SMALL_SINK_QUEUE, FloodData.SINK)) {
       admin.createQueue(queue, SmallClient.QUEUE_OPTIONS).join();
     }
-    moveShards(List.of(isolateQueue(FloodData.SINK), isolateQueue(SMALL_SINK_QUEUE)));
+    sinkBrokerKeys = List.of(isolateQueue(FloodData.SINK), isolateQueue(SMALL_SINK_QUEUE));
+    placeShards();
     FloodData data = new FloodData(client);
     blockedWrites = new BlockedWrites(client, data);
     payloads.addAll(FramePayloads.createPayloads(client, data, mainBroker, sinkBroker));
@@ -112,7 +115,7 @@ class OutageFloodTest {
   @Test
   @Order(2)
   void releasesRequestsThatWaitForAnotherShard() throws Exception {
-    sinkBroker.getProcess().pause();
+    pauseBrokers(2, 3);
     CompletableFuture<?> commit = blockedWrites.startWrites();
 
     runFlood(mainBroker, SMALL_MAIN_QUEUE);
@@ -126,7 +129,7 @@ class OutageFloodTest {
   @Test
   @Order(3)
   void releasesRequestsWhoseOwnShardIsDown() throws Exception {
-    mainBroker.getProcess().pause();
+    pauseBrokers(0, 1);
 
     runFlood(sinkBroker, SMALL_SINK_QUEUE);
 
@@ -145,7 +148,7 @@ class OutageFloodTest {
     String healthyPath = createSendPath();
     String waitingBody = formatLargeSend(FloodData.SINK);
     String healthyBody = formatLargeSend(SMALL_MAIN_QUEUE);
-    sinkBroker.getProcess().pause();
+    pauseBrokers(2, 3);
 
     for (int roundIndex = 0; roundIndex < 20; roundIndex++) {
       waitingCaller.sendRequest("POST", waitingPath, waitingBody);
@@ -249,22 +252,45 @@ class OutageFloodTest {
     return RouteKeys.getQueueStart(queueId);
   }
 
-  private void moveShards(List<Long> sinkBrokerKeys) {
+  private void pauseBrokers(int firstIndex, int secondIndex) {
+    cluster.getBroker(firstIndex).getProcess().pause();
+    cluster.getBroker(secondIndex).getProcess().pause();
+  }
+
+  /**
+   * Gives each shard its leader, and no replica on the other leader. An outage causes elections.
+   */
+  @BeforeEach
+  void placeShards() {
     int mainId = admin.getBrokerMetrics(mainBroker.getAddress()).join().brokerId();
     int sinkId = admin.getBrokerMetrics(sinkBroker.getAddress()).join().brokerId();
     for (Shard initial : admin.getClusterStatus(true).join().shards()) {
-      int targetId = sinkBrokerKeys.contains(initial.startKey()) ? sinkId : mainId;
+      boolean isSinkShard = sinkBrokerKeys.contains(initial.startKey());
+      int leaderId = isSinkShard ? sinkId : mainId;
+      int excludedId = isSinkShard ? mainId : sinkId;
       await()
           .atMost(SmallClient.TIMEOUT)
+          .pollDelay(Duration.ZERO)
           .ignoreExceptions()
-          .until(
-              () -> {
-                Shard shard = Leaders.awaitLedShard(client, initial.startKey());
-                if (!shard.replicaIds().contains(targetId)) {
-                  admin.moveReplica(shard.shardId(), shard.leaderId(), targetId).join();
-                }
-                return shard.replicaIds().equals(List.of(targetId));
-              });
+          .until(() -> tryPlaceShard(initial.startKey(), leaderId, excludedId));
     }
+  }
+
+  private boolean tryPlaceShard(long startKey, int leaderId, int excludedId) {
+    Shard shard = Leaders.awaitLedShard(client, startKey);
+    if (shard.replicaIds().contains(excludedId)) {
+      int targetId =
+          IntStream.rangeClosed(1, 4)
+              .filter(id -> !shard.replicaIds().contains(id))
+              .findFirst()
+              .orElseThrow();
+      admin.moveReplica(shard.shardId(), excludedId, targetId).join();
+      return false;
+    }
+    if (shard.leaderId() != leaderId) {
+      admin.transferLeader(shard.shardId(), leaderId).join();
+      return false;
+    }
+    return shard.health() == Health.HEALTHY;
   }
 }
