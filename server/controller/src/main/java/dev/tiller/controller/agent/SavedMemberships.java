@@ -30,6 +30,13 @@ public final class SavedMemberships {
           "cluster-id is %s but the data directory belongs to cluster %s"
               .formatted(expectedClusterId, clusterId));
     }
+    if (metadata.getCluster().getReplicaCount() == 1 && metadata.getBrokers().size() > 1) {
+      throw new IllegalArgumentException(
+          ("the data directory belongs to cluster %s, which has one replica per shard on %d brokers."
+                  + " This release allows one replica only on a single broker, and has changed no file."
+                  + " Stop all brokers, and migrate their directories with \"tiller cluster recover --replicas 3\"")
+              .formatted(clusterId, metadata.getBrokers().size()));
+    }
   }
 
   static SavedMembership parseRecord(ByteString encoded) {

@@ -94,19 +94,6 @@ class StoredDataTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"checkpoint", "wal"})
-  void clusterOfFormatVersion2OpensWhole(String dataSet) throws IOException {
-    extractArchive("data-format-2.zip", directory);
-    Path clusterDirectory = directory.resolve(dataSet);
-    Properties manifest = readManifest(clusterDirectory);
-
-    StoredDataArchive.runBrokers(
-        "127.74.0.2",
-        Stream.of("broker-1", "broker-2", "broker-3").map(clusterDirectory::resolve).toList(),
-        client -> verifyCluster(client, manifest));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"checkpoint", "wal"})
   void clusterOfFormatVersion3OpensWhole(String dataSet) throws IOException {
     extractArchive("data-format-3.zip", directory);
     Path clusterDirectory = directory.resolve(dataSet);
@@ -128,11 +115,10 @@ class StoredDataTest {
         });
   }
 
-  /** Verifies what the archives of formats 2 and 3 have in common. */
   private static void verifyCluster(TillerClient client, Properties manifest) {
     LowLevelClient operations = client.getLowLevelClient();
     verifyDescriptions(client.getAdminClient(), "", "ready");
-    verifyFormat2Commits(operations, manifest);
+    verifyOutboxCommits(operations, manifest);
     verifyAnonymousSession(operations, manifest);
     assertThat(operations.readState("ready", KEY).join().orElseThrow())
         .asString(UTF_8)
@@ -213,7 +199,7 @@ class StoredDataTest {
   }
 
   /** Commit 1 of the run is complete. Commit 2 and the commit of another key are in the outbox. */
-  private static void verifyFormat2Commits(LowLevelClient operations, Properties manifest) {
+  private static void verifyOutboxCommits(LowLevelClient operations, Properties manifest) {
     assertThat(List.of("source.lease.1", "source.lease.2", "prepared.lease", "source.lease.3"))
         .map(name -> commitLease(operations, manifest.getProperty(name)).duplicate())
         .containsExactly(true, true, true, false);
