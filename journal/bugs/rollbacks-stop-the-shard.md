@@ -34,8 +34,10 @@ A session's `fenced` and `lost_epoch`, and the controller's skipped queue number
 
 **What is no longer caught.** These are outside the fault assumption, and `docs/guarantees.md` states them:
 
-- A restored source finishes a prepare that a lost leader dropped, if that leader transferred only the copy's own later records. Storing the querying
-  leader's ID with the fence would catch it unless the restored shard has two elections first. It was not built, as another partial guard.
+- A restored source finishes a prepare that a lost leader dropped, if the restored shard's first leader is replaced before it queries. At first this
+  needed no second election: the lost and the restored leader get the same epoch, and the copy's own later record raises the watermark. The fence now
+  has the querying leader's ID, so the second query with that epoch is refused.
+- It drops a prepare whose lost fallback was stored in part, so that part is repeated.
 - A new queue gets a lost queue's ID, and a running client keeps a lost ID or split until it restarts.
 - A diverged replica is recognized only within the last 32 restarts of each restored broker.
 

@@ -234,9 +234,37 @@ class RestoredShardTest extends PreparedCommitFixture {
 
     RecordingCall retry = prepareAndFailOver(commit);
 
-    assertStopped(source, lostRecoveryCount == 0 ? "stored the outbox position" : "epoch above");
+    assertStopped(
+        source, lostRecoveryCount == 0 ? "stored the outbox position" : "epoch of at least");
     assertThat(retry.getResponses()).noneMatch(RestoredShardTest::isSuccess);
     assertThat(source.countRows(Tables.OUTBOX)).as("undecided prepares").isEqualTo(1);
+  }
+
+  /** The copy's later record has raised the watermark past the prepare, and has a known issuer. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "failover", "split"})
+  void prepareThatALostLeaderDroppedStopsTheShard(String destinationEvent) {
+    Commit.Builder commit = leaseMessage("k", OUTPUT);
+    Commit.Builder laterCommit = leaseMessage("later", createMessage(BILLING, "b", "later"));
+    captureTransfers();
+    worker.commit(commit);
+    worker.commit(laterCommit);
+    saveCopy(source);
+    destination.setReachable(true);
+    source.failOver();
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    assertThat(drainOutputs()).containsExactly("later");
+    if (destinationEvent.equals("failover")) {
+      destination.failOver();
+    } else if (destinationEvent.equals("split")) {
+      assertThat(cluster.splitShard(OUTPUT.getRouteKey())).isTrue();
+    }
+
+    restoreCopy(source);
+    RecordingCall retry = worker.commit(commit);
+
+    assertStopped(source, "epoch of at least");
+    assertThat(retry.getResponses()).noneMatch(RestoredShardTest::isSuccess);
   }
 
   @Test

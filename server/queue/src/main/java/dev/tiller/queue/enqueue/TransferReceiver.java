@@ -108,10 +108,10 @@ public final class TransferReceiver {
     if (!runtime.range.contains(query.getMinRouteKey())
         || !runtime.range.contains(query.getMaxRouteKey())) {
       call.fail(runtime.createWrongShard());
-    } else if (source.isFenced(query.getSourceEpoch())) {
+    } else if (source.isFenced(query)) {
       refuseEpoch(call, query.getSourceEpoch());
     } else {
-      sources.fenceEarlierEpochs(source, query.getSourceEpoch());
+      sources.fenceEarlierEpochs(source, query);
       runtime.respondAfterCommit(
           call, Response.newBuilder().setTransfer(source.describeWatermark()));
     }

@@ -321,7 +321,7 @@ public final class Outbox {
   /** Handles another shard's failure. A fenced leader that can still commit has no successor. */
   void reportRollbackIfFenced(Failure failure) {
     if (failure.getCode() == FailureCode.FENCED_EPOCH) {
-      issuers.reportRollback("another shard knows a leader with an epoch above " + epoch);
+      issuers.reportRollback("another shard knows a leader with an epoch of at least " + epoch);
     }
   }
 

@@ -60,6 +60,7 @@ final class PrepareRecovery {
         QueryWatermark.newBuilder()
             .setSourceStartKey(runtime.range.start())
             .setSourceEpoch(outbox.getEpoch())
+            .setSourceLeaderId(outbox.getIssuers().findPositionIssuer(Long.MAX_VALUE).getId())
             .setMinRouteKey(routeKeys.getMin())
             .setMaxRouteKey(routeKeys.getMax());
     runtime.sendTransfer(

@@ -4,6 +4,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.DependentTask;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** What this shard knows of each shard that has transferred to it. All of it stays in memory. */
 public final class TransferSources {
   // Upper bounds on encoded sizes. SOURCE_BYTES has the key, the descriptor and all scalar fields.
-  private static final long SOURCE_BYTES = 72;
+  private static final long SOURCE_BYTES = 82;
   private static final long QUEUE_WATERMARK_BYTES = 18;
 
   private final ShardRuntime runtime;
@@ -40,6 +41,7 @@ public final class TransferSources {
     private long issuerId;
     private long completedBelow;
     private long minEpoch;
+    private long minEpochLeaderId;
     private @Nullable DependentTask lastOperation;
 
     private Source(long startKey) {
@@ -105,6 +107,14 @@ public final class TransferSources {
       return epoch < minEpoch;
     }
 
+    /** Also refuses a second leader with one epoch, which only a rollback of the source causes. */
+    public boolean isFenced(QueryWatermark query) {
+      return isFenced(query.getSourceEpoch())
+          || (query.getSourceEpoch() == minEpoch
+              && minEpochLeaderId != 0
+              && query.getSourceLeaderId() != minEpochLeaderId);
+    }
+
     /** Returns whether an appended operation has not yet run. */
     public boolean hasWaitingOperation() {
       return lastOperation != null && !lastOperation.isFinished();
@@ -167,9 +177,10 @@ public final class TransferSources {
     writeRow(runtime.range.start(), source);
   }
 
-  /** Stores in the open batch that the source's epochs below {@code epoch} are refused. */
-  public void fenceEarlierEpochs(Source source, long epoch) {
-    source.minEpoch = epoch;
+  /** Stores in the open batch that the source's epochs below that of {@code query} are refused. */
+  public void fenceEarlierEpochs(Source source, QueryWatermark query) {
+    source.minEpoch = query.getSourceEpoch();
+    source.minEpochLeaderId = query.getSourceLeaderId();
     writeRow(runtime.range.start(), source);
   }
 
@@ -199,6 +210,7 @@ public final class TransferSources {
     source.issuerId = watermark.getIssuerId();
     source.completedBelow = watermark.getCompletedBelow();
     source.minEpoch = watermark.getMinEpoch();
+    source.minEpochLeaderId = watermark.getMinEpochLeaderId();
   }
 
   private void writeRow(long shardStartKey, Source source) {
@@ -209,6 +221,7 @@ public final class TransferSources {
             .setIssuerId(source.issuerId)
             .setCompletedBelow(source.completedBelow)
             .setMinEpoch(source.minEpoch)
+            .setMinEpochLeaderId(source.minEpochLeaderId)
             .build();
     runtime.store.put(
         Tables.createKey(Tables.WATERMARK, shardStartKey, source.startKey), row.toByteString());
