@@ -13,6 +13,7 @@ class Driver:
         self.client = tiller.Client(urls, send_timeout=send_timeout_ms / 1000, trace_context=dict)
         self.producer = self.client.open_producer()
         self.futures = []
+        self.deferred_ids = set()
 
     def open(self, name, previous_epoch):
         self.producer = self.client.open_named_producer(name, previous_epoch)
@@ -37,6 +38,13 @@ class Driver:
 
     def work(self, queue, output_queue):
         def handle_message(message, transaction):
+            if message.timer_name is not None:
+                self.forward_timer(message, transaction, output_queue)
+                return
+            if "timers" in message.headers:
+                transaction.set_timer("cancelled", 0)
+                transaction.set_timer("kept", 0.05, message.body)
+                transaction.cancel_timer("cancelled")
             count = int(transaction.state or 0) + 1
             if message.key is not None:
                 transaction.set_state(str(count))
@@ -60,6 +68,14 @@ class Driver:
                     transaction.park(message.headers["park"])
 
         self.client.start_worker(queue, handle_message, concurrency=8)
+
+    def forward_timer(self, message, transaction, output_queue):
+        if message.message_id not in self.deferred_ids:
+            self.deferred_ids.add(message.message_id)
+            transaction.defer(0.01)
+        summary = f"{message.timer_name} {message.attempt} {message.stored_at.year >= 2025}"
+        transaction.send(output_queue, "timer", message.body, headers={"summary": summary.lower()})
+        transaction.send(output_queue, "expiring", b"", ttl=0.0001)
 
     def close(self, timeout_ms):
         self.client.close(timeout_ms / 1000)

@@ -95,7 +95,10 @@ export function isQueueRefusal(error: TillerError): boolean {
 
 /** Returns whether one message can have caused this refusal of a whole batch. */
 export function isContentRefusal(error: TillerError): boolean {
-  return isQueueRefusal(error) || hasCode(getRefusal(error), "INVALID_REQUEST", "TOO_LARGE");
+  return (
+    isQueueRefusal(error) ||
+    hasCode(getRefusal(error), "INVALID_REQUEST", "TOO_LARGE", "UNSUPPORTED_VERSION")
+  );
 }
 
 /** Returns the error of `operation`, or null if it succeeds. */

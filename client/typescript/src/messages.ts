@@ -1,6 +1,8 @@
 import { isUint8Array } from "node:util/types";
 import { checkOptionNames, checkRange, TillerError } from "./errors.js";
 
+const MAX_TTL_MS = 3650 * 86_400_000;
+
 /** A body or state. A string is stored as UTF-8. */
 export type Content = string | Uint8Array;
 
@@ -8,6 +10,8 @@ export interface SendOptions {
   headers?: Readonly<Record<string, string>>;
   /** The message is delivered no earlier than this long after it is stored. */
   delayMs?: number;
+  /** The message expires if it waits longer than this for a worker. */
+  ttlMs?: number;
 }
 
 /** One delivery of a message. */
@@ -22,6 +26,10 @@ export interface Message {
   readonly fencingToken: number;
   /** The number of this attempt, from 1. */
   readonly attempt: number;
+  /** When the message joined its key's order. Brokers before release 0.4.0 do not report it. */
+  readonly storedAt?: Date;
+  /** The name of the timer that this message is, if it is one. */
+  readonly timerName?: string;
 }
 
 export interface StateFields {
@@ -40,6 +48,8 @@ export interface Delivery extends StateFields {
   headers: Record<string, string>;
   message_id: string;
   fencing_token: number;
+  stored_at?: string;
+  timer_name?: string;
   attempt: number;
 }
 
@@ -52,6 +62,8 @@ export function decodeMessage(queue: string, delivery: Delivery): Message {
     messageId: delivery.message_id,
     fencingToken: delivery.fencing_token,
     attempt: delivery.attempt,
+    storedAt: delivery.stored_at === undefined ? undefined : new Date(delivery.stored_at),
+    timerName: delivery.timer_name,
   };
 }
 
@@ -80,8 +92,8 @@ export function encodeMessage(
   body: Content,
   options: SendOptions = {},
 ): string {
-  checkOptionNames(options, ["headers", "delayMs"]);
-  const { headers, delayMs } = options;
+  checkOptionNames(options, ["headers", "delayMs", "ttlMs"]);
+  const { headers, delayMs, ttlMs } = options;
   if (typeof queue !== "string" || (typeof key !== "string" && key !== null)) {
     throw new TypeError("queue must be a string, and key must be a string or null");
   }
@@ -93,6 +105,15 @@ export function encodeMessage(
   if (delayMs !== undefined) {
     fields += `,"delay_ms":${roundDelay(delayMs)}`;
   }
+  if (ttlMs !== undefined) {
+    fields += `,"ttl_ms":${checkRange("ttlMs", Math.ceil(ttlMs), 0, MAX_TTL_MS)}`;
+  }
+  return `{${fields},${encodeContent("body", body)}}`;
+}
+
+/** Returns an element of a commit's `set_timers`. */
+export function encodeTimer(name: string, delayMs: number, body: Content): string {
+  const fields = `"name":${JSON.stringify(name)},"delay_ms":${roundDelay(delayMs)}`;
   return `{${fields},${encodeContent("body", body)}}`;
 }
 

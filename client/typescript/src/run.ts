@@ -228,6 +228,12 @@ export class Run {
       const { state } = handled.at(-1)!;
       fields += state ? `,${encodeContent("state", state)}` : ',"state":null';
     }
+    if (handled.some((effects) => effects.timers)) {
+      const timers = new Map(handled.flatMap((effects) => [...(effects.timers ?? [])]));
+      const cancelledNames = [...timers.keys()].filter((name) => timers.get(name) === null);
+      fields += `,"set_timers":[${[...timers.values()].filter((timer) => timer !== null).join()}]`;
+      fields += `,"cancel_timers":${JSON.stringify(cancelledNames)}`;
+    }
     return `{${fields},"outputs":[${handled.flatMap((effects) => effects.outputs).join()}]}`;
   }
 

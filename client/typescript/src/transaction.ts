@@ -3,6 +3,7 @@ import {
   checkContent,
   type Content,
   encodeMessage,
+  encodeTimer,
   type Message,
   roundDelay,
   type SendOptions,
@@ -17,7 +18,7 @@ export type Handler = (message: Message, transaction: Transaction) => unknown;
 export interface Nack {
   delay_ms?: number;
   error?: string;
-  action?: "dead_letter" | "park";
+  action?: "defer" | "dead_letter" | "park";
 }
 
 export function createNack(reason: string, action?: Nack["action"]): Nack {
@@ -31,6 +32,8 @@ export interface Effects {
   readonly outputs: string[];
   state: Buffer | null;
   stateChanged: boolean;
+  /** By name: the encoded timer, or null if it is cancelled. */
+  timers?: Map<string, string | null>;
   nack: Nack | null;
   finished: boolean;
 }
@@ -77,9 +80,24 @@ export class Transaction {
     this.getOpenEffects().outputs.push(encodeMessage(queue, key, body, options));
   }
 
+  /** Sets or replaces a timer, which becomes a message of the key after `delayMs`. */
+  setTimer(name: string, delayMs: number, body: Content = ""): void {
+    this.getTimers().set(name, encodeTimer(name, delayMs, body));
+  }
+
+  /** Cancels a timer of the key, if it has one. It is not delivered even if it is already due. */
+  cancelTimer(name: string): void {
+    this.getTimers().set(name, null);
+  }
+
   /** Discards the effects, counts a failed attempt, and retries after `delayMs`. */
   nack(delayMs: number): void {
     this.getOpenEffects().nack = { delay_ms: roundDelay(delayMs) };
+  }
+
+  /** Does what `nack` does, without counting an attempt. */
+  defer(delayMs: number): void {
+    this.getOpenEffects().nack = { action: "defer", delay_ms: roundDelay(delayMs) };
   }
 
   /** Discards the effects and moves the message to the dead-letter queue, or else parks it. */
@@ -90,6 +108,14 @@ export class Transaction {
   /** Discards the effects and stops the key until an operator retries or discards its head. */
   park(reason: string): void {
     this.getOpenEffects().nack = createNack(reason, "park");
+  }
+
+  private getTimers(): Map<string, string | null> {
+    const effects = this.getOpenEffects();
+    if (effects.message.key === null) {
+      throw new TillerError("INVALID_REQUEST", "a message without a key has no timers");
+    }
+    return (effects.timers ??= new Map());
   }
 
   private getOpenEffects(): Effects {

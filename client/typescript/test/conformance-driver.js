@@ -7,6 +7,7 @@ import { Client, TillerError } from "tiller-client";
 let client;
 let producer;
 let outcomes;
+const deferredIds = new Set();
 
 function getErrorCode(error) {
   if (!(error instanceof TillerError)) {
@@ -15,7 +16,22 @@ function getErrorCode(error) {
   return error.code;
 }
 
+function forwardTimer({ messageId, timerName, attempt, storedAt, body }, transaction, outputQueue) {
+  if (!deferredIds.has(messageId)) {
+    deferredIds.add(messageId);
+    transaction.defer(10);
+  }
+  const summary = `${timerName} ${attempt} ${storedAt.getUTCFullYear() >= 2025}`;
+  transaction.send(outputQueue, "timer", body, { headers: { summary } });
+  transaction.send(outputQueue, "expiring", "", { ttlMs: 0.1 });
+}
+
 async function handleMessage({ key, body, headers, attempt }, transaction, outputQueue) {
+  if ("timers" in headers) {
+    transaction.setTimer("cancelled", 0);
+    transaction.setTimer("kept", 50, body);
+    transaction.cancelTimer("cancelled");
+  }
   const count = Number(transaction.state ?? 0) + 1;
   if (key !== null) {
     transaction.setState(String(count));
@@ -71,7 +87,8 @@ const commands = {
     return Promise.all(outcomes.splice(0));
   },
   work({ queue, output_queue }) {
-    const handler = (message, transaction) => handleMessage(message, transaction, output_queue);
+    const handler = (message, transaction) =>
+      (message.timerName ? forwardTimer : handleMessage)(message, transaction, output_queue);
     client.startWorker(queue, handler, { concurrency: 8 });
   },
   close: ({ timeout_ms }) => client.close(timeout_ms),

@@ -117,6 +117,7 @@ class Client(Closeable):
         created_at: float | None = None,
         headers: Mapping[str, str] | None = None,
         delay: float = 0,
+        ttl: float = 0,
     ) -> IdempotentReceipt:
         """Saves a message, unless the queue has saved one with the same two keys within its window.
 
@@ -130,8 +131,8 @@ class Client(Closeable):
         self._require_open()
         if self._settings.trace_context:
             headers = add_trace_context(headers, self._settings.trace_context())
-        message = encode_message(queue, key, body, headers, delay)
-        check_limits(queue, key, body, headers, delay)
+        message = encode_message(queue, key, body, headers, delay, ttl)
+        check_limits(queue, key, body, headers, delay, ttl)
         attempt = partial(
             self._resources.transport.send_request,
             "POST",

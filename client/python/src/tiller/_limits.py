@@ -12,10 +12,16 @@ MAX_KEY_BYTES = 1024
 MAX_HEADER_COUNT = 64
 MAX_HEADER_BYTES = 16 << 10
 MAX_DELAY_MS = 366 * 86_400_000
+MAX_TTL_MS = 3650 * 86_400_000
 
 
 def check_limits(
-    queue: str, key: str | None, body: bytes | str, headers: Mapping[str, str] | None, delay: float
+    queue: str,
+    key: str | None,
+    body: bytes | str,
+    headers: Mapping[str, str] | None,
+    delay: float,
+    ttl: float = 0,
 ) -> None:
     if not QUEUE_NAME_FORMAT.fullmatch(str(queue) if isinstance(queue, int) else queue):
         detail = f"queue is {queue!r:.200} but must match {QUEUE_NAME_FORMAT.pattern}"
@@ -24,6 +30,9 @@ def check_limits(
         raise TillerError("INVALID_REQUEST", "key must not be empty; use None for no key")
     if delay and not 0 <= to_milliseconds(delay) <= MAX_DELAY_MS:
         detail = f"delay is {delay} but must be from 0 to {MAX_DELAY_MS // 1000}"
+        raise TillerError("INVALID_REQUEST", detail)
+    if not 0 <= ttl <= MAX_TTL_MS / 1000:
+        detail = f"ttl is {ttl} but must be from 0 to {MAX_TTL_MS // 1000}"
         raise TillerError("INVALID_REQUEST", detail)
     _check_size("body size in bytes", _count_bytes(body), MAX_BODY_BYTES)
     _check_size("key size in bytes", _count_bytes(key), MAX_KEY_BYTES)

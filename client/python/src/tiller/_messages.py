@@ -4,6 +4,7 @@ import json
 from binascii import a2b_base64, b2a_base64
 from collections.abc import Mapping
 from dataclasses import dataclass
+from datetime import datetime
 from typing import Any
 
 from ._errors import TillerError
@@ -28,9 +29,14 @@ class Message:
     """Increases with each delivery of the key, to fence outside writes."""
     attempt: int
     """The number of this attempt, from 1."""
+    stored_at: datetime | None = None
+    """When the message joined its key's order. Brokers before release 0.4.0 do not report it."""
+    timer_name: str | None = None
+    """The name of the timer that this message is, if it is one."""
 
 
 def decode_message(queue: str, delivery: JsonObject) -> Message:
+    stored_at = delivery.get("stored_at")
     return Message(
         queue,
         delivery["key"],
@@ -39,6 +45,8 @@ def decode_message(queue: str, delivery: JsonObject) -> Message:
         delivery["message_id"],
         delivery["fencing_token"],
         delivery["attempt"],
+        datetime.fromisoformat(stored_at.replace("Z", "+00:00")) if stored_at else None,
+        delivery.get("timer_name"),
     )
 
 
@@ -66,7 +74,12 @@ def encode_content(name: str, content: bytes | str) -> bytes:
 
 
 def encode_message(
-    queue: str, key: str | None, body: bytes | str, headers: Mapping[str, str] | None, delay: float
+    queue: str,
+    key: str | None,
+    body: bytes | str,
+    headers: Mapping[str, str] | None,
+    delay: float,
+    ttl: float = 0,
 ) -> bytes:
     """Returns the JSON object of a send or an output."""
     fields = f'"queue":{_format_json(queue)},"key":{_format_json(key)}'
@@ -74,6 +87,15 @@ def encode_message(
         fields += f',"headers":{_format_json(dict(headers))}'
     if delay:
         fields += f',"delay_ms":{to_milliseconds(delay)}'
+    if ttl:
+        # Rounding down to 0 would remove the limit.
+        fields += f',"ttl_ms":{to_milliseconds(ttl) or 1}'
+    return b"{%b,%b}" % (encode_text(fields), encode_content("body", body))
+
+
+def encode_timer(name: str, delay: float, body: bytes | str) -> bytes:
+    """Returns an element of a commit's `set_timers`."""
+    fields = f'"name":{_format_json(name)},"delay_ms":{to_milliseconds(delay)}'
     return b"{%b,%b}" % (encode_text(fields), encode_content("body", body))
 
 

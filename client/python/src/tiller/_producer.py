@@ -83,11 +83,12 @@ class Producer(Closeable):
         *,
         headers: Mapping[str, str] | None = None,
         delay: float = 0,
+        ttl: float = 0,
     ) -> Future[None]:
         """Returns a future that completes when the message is saved, or fails with TillerError.
 
         The call blocks while the send buffer is full. A message whose `key` is None has no order
-        and no state. `delay` is in seconds.
+        and no state. `delay` is in seconds, like the `ttl` after which a waiting message expires.
         """
         producer = self._delegate.get_value()
         future: Future[None] = Future()
@@ -95,8 +96,8 @@ class Producer(Closeable):
         try:
             if self._settings.trace_context:
                 headers = add_trace_context(headers, self._settings.trace_context())
-            encoded = encode_message(queue, key, body, headers, delay)
-            check_limits(queue, key, body, headers, delay)
+            encoded = encode_message(queue, key, body, headers, delay, ttl)
+            check_limits(queue, key, body, headers, delay, ttl)
             producer._enqueue_send(queue, encoded, future)
         except BaseException as error:
             self._on_send_failed(error, was_enqueued=False)

@@ -263,6 +263,11 @@ class Run:
         if any(effects.state_changed for effects in handled):
             state = handled[-1].state
             fields += b',"state":null' if state is None else b"," + encode_content("state", state)
+        timers = {name: timer for effects in handled for name, timer in effects.timers.items()}
+        if timers:
+            cancelled_names = [name for name, timer in timers.items() if timer is None]
+            fields += b',"set_timers":[%b]' % b",".join(filter(None, timers.values()))
+            fields += b',"cancel_timers":%b' % encode_json(cancelled_names)
         outputs = b",".join(output for effects in handled for output in effects.outputs)
         return b'{%b,"outputs":[%b]}' % (fields, outputs)
 

@@ -78,8 +78,18 @@ public interface LowLevelClient {
    *
    * @param lease the lease of the first message
    */
+  default CompletableFuture<CommitReceipt> commit(
+      String lease, int messageCount, StateChange stateChange, List<Message> outputs) {
+    return commit(lease, messageCount, stateChange, outputs, List.of());
+  }
+
+  /** Also changes the key's timers in the same step, in the order of {@code timers}. */
   CompletableFuture<CommitReceipt> commit(
-      String lease, int messageCount, StateChange stateChange, List<Message> outputs);
+      String lease,
+      int messageCount,
+      StateChange stateChange,
+      List<Message> outputs,
+      List<TimerChange> timers);
 
   /** Returns an unprocessed message, and the later ones of its key, without counting an attempt. */
   CompletableFuture<Void> release(String lease);
@@ -100,6 +110,9 @@ public interface LowLevelClient {
    * @param error a description for operators, which may be empty
    */
   CompletableFuture<Void> nack(String lease, @Nullable Duration delay, String error);
+
+  /** Ends a lease as {@link Transaction#defer} does. */
+  CompletableFuture<Void> defer(String lease, Duration delay);
 
   /** Ends a lease as {@link Transaction#deadLetter} does. */
   CompletableFuture<Void> deadLetter(String lease, String error);

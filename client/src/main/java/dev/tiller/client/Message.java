@@ -25,18 +25,21 @@ public final class Message {
   private final byte[] body;
   private final Map<String, String> headers;
   private final Duration delay;
+  private final Duration ttl;
 
   private Message(
       String queue,
       @Nullable String key,
       byte[] body,
       Map<String, String> headers,
-      Duration delay) {
+      Duration delay,
+      Duration ttl) {
     this.queue = Objects.requireNonNull(queue, "queue");
     this.key = key;
     this.body = Objects.requireNonNull(body, "body");
     this.headers = headers;
     this.delay = Objects.requireNonNull(delay, "delay");
+    this.ttl = Objects.requireNonNull(ttl, "ttl");
   }
 
   /**
@@ -46,7 +49,7 @@ public final class Message {
    *     state
    */
   public static Message of(String queue, @Nullable String key, byte[] body) {
-    return new Message(queue, key, body, Map.of(), Duration.ZERO);
+    return new Message(queue, key, body, Map.of(), Duration.ZERO, Duration.ZERO);
   }
 
   /** Returns a copy with a header added or replaced. */
@@ -58,19 +61,27 @@ public final class Message {
   public Message withHeaders(Map<String, String> addedHeaders) {
     Map<String, String> merged = new LinkedHashMap<>(headers);
     merged.putAll(addedHeaders);
-    return new Message(queue, key, body, Collections.unmodifiableMap(merged), delay);
+    return new Message(queue, key, body, Collections.unmodifiableMap(merged), delay, ttl);
   }
 
   /** Returns a copy that joins its key's order no earlier than {@code delay} after it is stored. */
   public Message withDelay(Duration delay) {
-    return new Message(queue, key, body, headers, delay);
+    return new Message(queue, key, body, headers, delay, ttl);
+  }
+
+  /**
+   * Returns a copy that expires {@code ttl} after it has joined its key's order, or with its
+   * queue's TTL if that is shorter. Zero sets no limit.
+   */
+  public Message withTtl(Duration ttl) {
+    return new Message(queue, key, body, headers, delay, ttl);
   }
 
   /**
    * Checks the message as sending it would, without contacting a broker.
    *
-   * @throws TillerException if the queue name or key is invalid, or a size or the delay is out of
-   *     range
+   * @throws TillerException if the queue name or key is invalid, or a size, the delay or the TTL is
+   *     out of range
    */
   public void checkLimits() {
     Errors.throwIfRefused(Validation.checkName("queue", queue));
@@ -100,5 +111,10 @@ public final class Message {
   /** Returns the delay, which is zero by default. */
   public Duration delay() {
     return delay;
+  }
+
+  /** Returns the TTL, which is zero by default. */
+  public Duration ttl() {
+    return ttl;
   }
 }

@@ -36,4 +36,9 @@ public interface ReceivedMessage {
 
   /** Returns when the message was stored, by the broker's wall clock. */
   Instant storedAt();
+
+  /** Returns the name of the timer that this message is, or null for any other message. */
+  default @Nullable String timerName() {
+    return null;
+  }
 }

@@ -35,10 +35,24 @@ public interface Transaction {
   void send(Message message);
 
   /**
+   * Sets or replaces a timer of the key, if and only if the commit succeeds. After {@code delay} it
+   * becomes a message of the key, with {@link ReceivedMessage#timerName}.
+   *
+   * @throws TillerException if the message is unkeyed, or an argument is out of range
+   */
+  void setTimer(String name, Duration delay, byte[] body);
+
+  /** Cancels a timer of the key, if it has one. It is not delivered even if it is already due. */
+  void cancelTimer(String name);
+
+  /**
    * Discards the effects and delivers the message again after {@code delay}. It counts as a failed
    * attempt, and later messages of the key wait.
    */
   void nack(Duration delay);
+
+  /** Does what {@link #nack} does, without counting an attempt. */
+  void defer(Duration delay);
 
   /**
    * Discards the effects and moves the message to the queue's dead-letter queue without further

@@ -8,6 +8,8 @@ import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Message;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.TimerChange;
+import dev.tiller.protocol.Quantities;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,11 +69,23 @@ public final class LeaseCommand {
         description = "A message in the format of 'tiller send --jsonl'. Repeatable.")
     private List<String> outputLines = new ArrayList<>();
 
+    @Option(
+        names = "--set-timer",
+        paramLabel = "NAME=DELAY[:BODY]",
+        description = "Set or replace a timer of the key, as in deadline=2h:escalate. Repeatable.")
+    private List<String> timerSettings = new ArrayList<>();
+
+    @Option(
+        names = "--cancel-timer",
+        paramLabel = "NAME",
+        description = "Cancel a timer of the key. Repeatable.")
+    private List<String> cancelledTimers = new ArrayList<>();
+
     @Override
     protected void runCommand(TillerClient client) throws IOException {
       StateChange change = chainedState ? getStateChange().asChained() : getStateChange();
       CommitReceipt receipt =
-          client.getLowLevelClient().commit(lease, change, parseOutputs()).join();
+          client.getLowLevelClient().commit(lease, 1, change, parseOutputs(), parseTimers()).join();
       printResult(
           receipt, receipt.duplicate() ? "Committed before; nothing was changed." : "Committed.");
     }
@@ -83,6 +98,30 @@ public final class LeaseCommand {
         throw createUsageError("--state and --delete-state are mutually exclusive");
       }
       return StateChange.set(state.getBytes(UTF_8));
+    }
+
+    private List<TimerChange> parseTimers() {
+      List<TimerChange> timers =
+          Stream.concat(
+                  timerSettings.stream().map(this::parseTimer),
+                  cancelledTimers.stream().map(TimerChange::cancel))
+              .toList();
+      if (timers.stream().map(TimerChange::name).distinct().count() < timers.size()) {
+        throw createUsageError("A name occurs twice in --set-timer and --cancel-timer");
+      }
+      return timers;
+    }
+
+    private TimerChange parseTimer(String setting) {
+      String[] nameAndRest = setting.split("=", 2);
+      if (nameAndRest.length < 2) {
+        throw createUsageError("--set-timer must have the form NAME=DELAY[:BODY]");
+      }
+      String[] delayAndBody = nameAndRest[1].split(":", 2);
+      return TimerChange.set(
+          nameAndRest[0],
+          Duration.ofMillis(Quantities.parseDurationMs(delayAndBody[0])),
+          (delayAndBody.length < 2 ? "" : delayAndBody[1]).getBytes(UTF_8));
     }
 
     private List<Message> parseOutputs() throws IOException {
@@ -122,7 +161,7 @@ public final class LeaseCommand {
 
   @Command(
       name = "nack",
-      description = "End a lease as a failed attempt.",
+      description = "End a lease as a failed attempt, or defer its message.",
       footer = "  tiller lease nack $LEASE --delay 1m --error 'carrier is offline'")
   static final class NackCommand extends SingleLeaseCommand {
     @Option(
@@ -141,19 +180,27 @@ public final class LeaseCommand {
     @Option(names = "--park", description = "Park the key now.")
     private boolean park;
 
+    @Option(names = "--defer", description = "Count no attempt. It needs --delay.")
+    private boolean defer;
+
     @Override
     protected void runCommand(TillerClient client) {
       if ((deadLetter && park) || (delay != null && (deadLetter || park))) {
         throw createUsageError("--delay, --dead-letter and --park are mutually exclusive");
       }
-      if (deadLetter) {
+      if (defer) {
+        if (delay == null) {
+          throw createUsageError("--defer needs --delay");
+        }
+        client.getLowLevelClient().defer(lease, delay).join();
+      } else if (deadLetter) {
         client.getLowLevelClient().deadLetter(lease, error).join();
       } else if (park) {
         client.getLowLevelClient().park(lease, error).join();
       } else {
         client.getLowLevelClient().nack(lease, delay, error).join();
       }
-      printResult(Map.of(), "Nacked.");
+      printResult(Map.of(), defer ? "Deferred." : "Nacked.");
     }
   }
 }

@@ -116,6 +116,10 @@ public final class ReceiveCommand extends ClientCommand {
         new Table()
             .addRow("Message:", delivery.messageId() + " (attempt " + delivery.attempt() + ")")
             .addRow("Key:", TerminalText.escapeKey(delivery.key()));
+    if (delivery.timerName() != null) {
+      table.addRow("Timer:", delivery.timerName());
+    }
+    table.addRow("Stored:", delivery.storedAt());
     delivery.headers().forEach((name, value) -> table.addRow("Header:", name + "=" + value));
     table
         .addRow("State:", state == null ? null : TerminalText.describeBytes(state))

@@ -87,6 +87,13 @@ public final class SendCommand extends ClientCommand {
   private @Nullable Instant createdAt;
 
   @Option(
+      names = "--ttl",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "Expire the message if it waits longer than this for a worker.")
+  private Duration ttl = Duration.ZERO;
+
+  @Option(
       names = "--body-file",
       paramLabel = "FILE",
       description = "Read the body from a file; - is standard input.")
@@ -97,7 +104,7 @@ public final class SendCommand extends ClientCommand {
       paramLabel = "FILE",
       description =
           "Send one message per line; - is standard input. A line is a JSON object with body or"
-              + " body_base64, and optionally queue, key, headers and delay_ms.")
+              + " body_base64, and optionally queue, key, headers, delay_ms and ttl_ms.")
   private @Nullable Path jsonLinesFile;
 
   @Option(
@@ -170,8 +177,9 @@ public final class SendCommand extends ClientCommand {
         || (queue == null && jsonLinesFile == null)) {
       throw createUsageError("Give QUEUE and exactly one of BODY, --body-file and --jsonl");
     }
-    if (jsonLinesFile != null && (key != null || !headers.isEmpty() || !delay.isZero())) {
-      throw createUsageError("With --jsonl, put --key, --header and --delay into the lines");
+    if (jsonLinesFile != null
+        && (key != null || !headers.isEmpty() || !delay.isZero() || !ttl.isZero())) {
+      throw createUsageError("With --jsonl, put --key, --header, --delay and --ttl into the lines");
     }
     if (idempotencyKey == null
         ? createdAt != null
@@ -208,7 +216,8 @@ public final class SendCommand extends ClientCommand {
     Message message =
         Message.of(Objects.requireNonNull(queue), key, content)
             .withHeaders(headers)
-            .withDelay(delay);
+            .withDelay(delay)
+            .withTtl(ttl);
     message.checkLimits();
     return message;
   }

@@ -57,9 +57,12 @@ final class InspectionCommands {
               .addRow("Workers:", stats.workers())
               .addRow(
                   "Totals:",
-                  "%d stored, %d committed, %d failed attempts"
+                  "%d stored, %d committed, %d failed attempts, %d expired"
                       .formatted(
-                          stats.storedTotal(), stats.committedTotal(), stats.failedAttemptTotal()));
+                          stats.storedTotal(),
+                          stats.committedTotal(),
+                          stats.failedAttemptTotal(),
+                          stats.expiredTotal()));
       ObjectNode object = JsonOutput.toJson(info).setAll(JsonOutput.toObject(stats));
       printResult(object, QueueFormats.addSettings(table, info));
       if (stats.parkedKeys() > 0 && !isJson()) {

@@ -36,6 +36,12 @@ final class QueueFormats {
         .addRow(
             "State TTL:",
             queue.stateTtl().isZero() ? "unlimited" : Durations.formatExact(queue.stateTtl()))
+        .addRow(
+            "Message TTL:",
+            queue.messageTtl().isZero() ? "unlimited" : Durations.formatExact(queue.messageTtl()))
+        .addRow(
+            "Max deliveries:",
+            queue.maxDeliveryRate() == 0 ? "unlimited" : queue.maxDeliveryRate() + "/s")
         .addRow("Idempotency window:", Durations.formatExact(queue.idempotencyWindow()))
         .addRow("Protected:", queue.deletionProtection() ? "from deletion and purges" : "no")
         .addRow("Shards:", queue.shardCount());

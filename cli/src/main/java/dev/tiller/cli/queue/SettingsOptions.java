@@ -80,6 +80,20 @@ final class SettingsOptions {
       description = "Recognize the repeat of an idempotent send for this long.")
   private @Nullable Duration idempotencyWindow;
 
+  @Option(
+      names = "--message-ttl",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description =
+          "Dead-letter, or else delete, a message that has waited this long. 0s keeps it.")
+  private @Nullable Duration messageTtl;
+
+  @Option(
+      names = "--max-deliveries-per-s",
+      paramLabel = "COUNT",
+      description = "Limit the deliveries to all workers together. 0 is unlimited.")
+  private @Nullable Integer maxDeliveryRate;
+
   QueueOptions toQueueOptions() {
     return new QueueOptions(
         leaseDuration,
@@ -92,6 +106,8 @@ final class SettingsOptions {
         expectedRate,
         stateTtl,
         deletionProtection,
-        idempotencyWindow);
+        idempotencyWindow,
+        messageTtl,
+        maxDeliveryRate);
   }
 }

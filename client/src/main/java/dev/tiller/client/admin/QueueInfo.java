@@ -26,6 +26,8 @@ public record QueueInfo(
     Duration stateTtl,
     boolean deletionProtection,
     Duration idempotencyWindow,
+    Duration messageTtl,
+    int maxDeliveryRate,
     Instant createdAt,
     int shardCount,
     boolean created) {}

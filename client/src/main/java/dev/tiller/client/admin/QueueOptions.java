@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *     unlimited
  * @param deletionProtection whether deleting and purging the queue are refused
  * @param idempotencyWindow how long the queue recognizes the repeat of an idempotent send
+ * @param messageTtl how long a message may wait before it is dead-lettered, or else deleted; zero
+ *     is unlimited
+ * @param maxDeliveryRate the deliveries per second to all workers together; 0 is unlimited
  */
 public record QueueOptions(
     @Nullable Duration leaseDuration,
@@ -34,7 +37,9 @@ public record QueueOptions(
     @Nullable Integer expectedRate,
     @Nullable Duration stateTtl,
     @Nullable Boolean deletionProtection,
-    @Nullable Duration idempotencyWindow) {
+    @Nullable Duration idempotencyWindow,
+    @Nullable Duration messageTtl,
+    @Nullable Integer maxDeliveryRate) {
   /** Sets nothing. */
   public static final QueueOptions DEFAULT = new Draft().toOptions();
 
@@ -93,6 +98,16 @@ public record QueueOptions(
     return copyWith(draft -> draft.idempotencyWindow = idempotencyWindow);
   }
 
+  /** Returns a copy that sets {@code messageTtl}. */
+  public QueueOptions withMessageTtl(Duration messageTtl) {
+    return copyWith(draft -> draft.messageTtl = messageTtl);
+  }
+
+  /** Returns a copy that sets {@code maxDeliveryRate}. */
+  public QueueOptions withMaxDeliveryRate(int maxDeliveryRate) {
+    return copyWith(draft -> draft.maxDeliveryRate = maxDeliveryRate);
+  }
+
   private QueueOptions copyWith(Consumer<Draft> change) {
     Draft draft = new Draft();
     draft.leaseDuration = leaseDuration;
@@ -106,6 +121,8 @@ public record QueueOptions(
     draft.stateTtl = stateTtl;
     draft.deletionProtection = deletionProtection;
     draft.idempotencyWindow = idempotencyWindow;
+    draft.messageTtl = messageTtl;
+    draft.maxDeliveryRate = maxDeliveryRate;
     change.accept(draft);
     return draft.toOptions();
   }
@@ -123,6 +140,8 @@ public record QueueOptions(
     @Nullable Duration stateTtl;
     @Nullable Boolean deletionProtection;
     @Nullable Duration idempotencyWindow;
+    @Nullable Duration messageTtl;
+    @Nullable Integer maxDeliveryRate;
 
     QueueOptions toOptions() {
       return new QueueOptions(
@@ -136,7 +155,9 @@ public record QueueOptions(
           expectedRate,
           stateTtl,
           deletionProtection,
-          idempotencyWindow);
+          idempotencyWindow,
+          messageTtl,
+          maxDeliveryRate);
     }
   }
 }

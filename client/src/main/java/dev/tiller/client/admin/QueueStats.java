@@ -18,6 +18,7 @@ import java.time.Duration;
  * @param deliverableKeys the keys that a worker could lease now, and so the number of further
  *     handlers that would have work. Each unkeyed message is a key.
  * @param deliverableKeysExact false while {@code deliverableKeys} is an estimate
+ * @param expiredTotal messages whose TTL has passed since the queue was created
  */
 public record QueueStats(
     long ready,
@@ -32,4 +33,5 @@ public record QueueStats(
     Duration outboxLag,
     boolean oldestAgeExact,
     long deliverableKeys,
-    boolean deliverableKeysExact) {}
+    boolean deliverableKeysExact,
+    long expiredTotal) {}

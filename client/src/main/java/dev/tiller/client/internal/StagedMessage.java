@@ -5,11 +5,13 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.Header;
+import dev.tiller.protocol.wire.MessageOptions;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +49,17 @@ public record StagedMessage(String queue, MessageView content) {
             message.body().length, encodedKey.getLength(), headers.size(), headerBytes, delayMs));
     MessageContent content =
         MessageContent.encode(headers, UnsafeByteOperations.unsafeWrap(message.body()));
-    return new StagedMessage(message.queue(), new MessageView(0, delayMs, encodedKey, content));
+    return new StagedMessage(
+        message.queue(), new MessageView(0, delayMs, encodedKey, content, createOptions(message)));
+  }
+
+  private static MessageOptions createOptions(Message message) {
+    if (message.ttl().isZero()) {
+      return MessageOptions.getDefaultInstance();
+    }
+    // Rounding down to 0 would remove the limit.
+    long ttlMs = Math.max(1, Errors.toCheckedMs("ttl_ms", message.ttl(), Limits.MAX_TTL_MS));
+    return MessageOptions.newBuilder().setTtlMs(ttlMs).build();
   }
 
   /** Encodes an ordering key. An empty one is refused, because on the wire it means no key. */

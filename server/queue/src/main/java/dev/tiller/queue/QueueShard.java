@@ -318,6 +318,8 @@ final class QueueShard implements KeyListener {
     TransferRequest request = call.getRequest().getTransfer();
     if (call.getBody() instanceof TransferView transfer) {
       transferReceiver.onStoreRecords(call, transfer);
+    } else if (request.hasReserveDeliveries()) {
+      subscriptions.onReserveDeliveries(call, request.getReserveDeliveries());
     } else if (request.hasAcquireIsolationLock()) {
       isolationLocks.onAcquireLock(call, request.getAcquireIsolationLock());
     } else if (request.hasCheckIsolationClaim()) {

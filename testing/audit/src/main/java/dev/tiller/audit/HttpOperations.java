@@ -13,6 +13,7 @@ import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.TimerChange;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -106,9 +107,24 @@ final class HttpOperations implements LowLevelClient {
 
   @Override
   public CompletableFuture<CommitReceipt> commit(
-      String lease, int messageCount, StateChange stateChange, List<Message> outputs) {
+      String lease,
+      int messageCount,
+      StateChange stateChange,
+      List<Message> outputs,
+      List<TimerChange> timers) {
     ObjectNode body = HttpJson.createObject().put("message_count", messageCount);
     HttpJson.putMessages(body, "outputs", outputs);
+    for (TimerChange timer : timers) {
+      if (timer.body() == null) {
+        body.withArrayProperty("cancel_timers").add(timer.name());
+      } else {
+        body.withArrayProperty("set_timers")
+            .addObject()
+            .put("name", timer.name())
+            .put("delay_ms", timer.delay().toMillis())
+            .put("body_base64", timer.body());
+      }
+    }
     body.put("chained_state", stateChange.isChained());
     if (stateChange.isDeletion()) {
       body.putNull("state");
@@ -120,6 +136,13 @@ final class HttpOperations implements LowLevelClient {
             ? commitInBatch(body.put("lease", lease))
             : postRequest("leases/" + lease + "/commit", body);
     return result.thenApply(reply -> new CommitReceipt(reply.required("duplicate").asBoolean()));
+  }
+
+  @Override
+  public CompletableFuture<Void> defer(String lease, Duration delay) {
+    ObjectNode body =
+        HttpJson.createObject().put("action", "defer").put("delay_ms", delay.toMillis());
+    return postRequest("leases/" + lease + "/nack", body).thenAccept(reply -> {});
   }
 
   @Override

@@ -135,6 +135,29 @@ class EverydayCommandsTest {
   }
 
   @Test
+  void setsCancelsAndDefersTimers() throws IOException {
+    JsonNode queue = runJson("queue create bookings --message-ttl 1h --max-deliveries-per-s 50");
+    assertThat(queue.get("message_ttl_ms").asLong()).isEqualTo(3_600_000);
+    assertThat(queue.get("max_deliveries_per_s").asLong()).isEqualTo(50);
+    runJson("send bookings book --key b1");
+    runJson("send bookings quote --key b1 --ttl 1ms");
+    String receive = "receive bookings --wait 20s";
+    String commit = "lease commit " + runJson(receive).get("lease").asText();
+    assertThat(runFailing(commit + " --set-timer deadline")).contains("NAME=DELAY");
+    runJson(commit + " --set-timer deadline=0s:at:9 --set-timer review=1h");
+
+    runJson("lease nack --defer --delay 1ms " + runJson(receive).get("lease").asText());
+    JsonNode timer = runJson(receive);
+    assertThat(timer.get("timer_name").asText()).isEqualTo("deadline");
+    assertThat(timer.get("body").asText()).isEqualTo("at:9");
+    assertThat(timer.get("attempt").asInt()).isEqualTo(1);
+    runJson("lease commit --cancel-timer review " + timer.get("lease").asText());
+
+    assertThat(runJson("queue show bookings").get("delayed").asInt()).isZero();
+    assertThat(runCommand("queue show bookings").output()).contains("1 expired");
+  }
+
+  @Test
   void commitsReceivedMessageWithStateAndOutputOnce() throws IOException {
     runJson("queue create dispatch");
     runJson("queue create billing");

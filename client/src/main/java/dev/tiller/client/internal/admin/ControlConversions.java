@@ -11,6 +11,7 @@ import dev.tiller.client.admin.TokenInfo;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.IdempotentSends;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.BrokerReport;
@@ -62,6 +63,14 @@ final class ControlConversions {
     if (options.stateTtl() != null) {
       changes.setStateTtlMs(Errors.toCheckedMs("state_ttl_ms", options.stateTtl(), Long.MAX_VALUE));
     }
+    if (options.messageTtl() != null) {
+      changes.setMessageTtlMs(
+          Errors.toCheckedMs("message_ttl_ms", options.messageTtl(), Limits.MAX_TTL_MS));
+    }
+    if (options.maxDeliveryRate() != null) {
+      changes.setMaxDeliveriesPerS(
+          checkNotNegative("max_deliveries_per_s", options.maxDeliveryRate()));
+    }
     if (options.idempotencyWindow() != null) {
       changes.setIdempotencyWindowMs(
           Errors.toCheckedMs("idempotency_window_ms", options.idempotencyWindow(), Long.MAX_VALUE));
@@ -74,6 +83,9 @@ final class ControlConversions {
 
   /** Returns the feature level without which a controller may ignore some of {@code changes}. */
   static int getRequiredLevel(QueueChanges changes) {
+    if (changes.getMessageTtlMs() != 0 || changes.getMaxDeliveriesPerS() != 0) {
+      return FeatureLevel.V4;
+    }
     return changes.hasIdempotencyWindowMs()
             && changes.getIdempotencyWindowMs() != IdempotentSends.DEFAULT_WINDOW_MS
         ? FeatureLevel.V4
@@ -96,6 +108,8 @@ final class ControlConversions {
         Duration.ofMillis(settings.getStateTtlMs()),
         settings.getDeletionProtection(),
         Duration.ofMillis(IdempotentSends.getWindowMs(settings)),
+        Duration.ofMillis(settings.getMessageTtlMs()),
+        settings.getMaxDeliveriesPerS(),
         Instant.ofEpochMilli(entry.getCreatedAtMs()),
         entry.getShardCount(),
         entry.getCreated());

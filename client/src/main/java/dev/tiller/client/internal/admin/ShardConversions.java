@@ -82,7 +82,8 @@ final class ShardConversions {
         Duration.ofMillis(findMaximum(parts, ShardQueueStats::getOutboxLagMs)),
         exactAgeMs == oldestAgeMs,
         sumCounts(parts, ShardConversions::estimateDeliverableKeys),
-        parts.stream().allMatch(ShardQueueStats::getDeliverableKeyCountExact));
+        parts.stream().allMatch(ShardQueueStats::getDeliverableKeyCountExact),
+        sumCounts(parts, ShardQueueStats::getExpiredTotal));
   }
 
   /** A broker of the previous release has no such count, and 0 would stop a queue's workers. */

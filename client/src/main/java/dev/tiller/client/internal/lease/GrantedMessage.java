@@ -92,6 +92,11 @@ public final class GrantedMessage implements Delivery {
   }
 
   @Override
+  public @Nullable String timerName() {
+    return index == 0 && !grant.timerName().isEmpty() ? grant.timerName() : null;
+  }
+
+  @Override
   public String lease() {
     return new LeaseReference(grant.lease().toHandle(), index).encodeText();
   }

@@ -66,6 +66,11 @@ public record LeaseReference(LeaseHandle handle, int index) {
     return createNack("").setUnattempted(true);
   }
 
+  /** Starts a nack that makes the key wait for {@code delayMs} without counting an attempt. */
+  public Nack.Builder createDeferral(int delayMs) {
+    return createNack("").setAction(Nack.Action.DEFER).setDelayMs(delayMs);
+  }
+
   private static TillerException createMalformed() {
     return new TillerException(
         ErrorCode.INVALID_REQUEST, "lease is malformed; pass the value of a delivery unchanged");

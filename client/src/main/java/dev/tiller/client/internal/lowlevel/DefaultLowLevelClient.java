@@ -10,11 +10,13 @@ import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.StateChange;
+import dev.tiller.client.TimerChange;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.lease.LeaseReference;
+import dev.tiller.client.internal.lease.StagedTimer;
 import dev.tiller.client.internal.producer.ProducerIds;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
@@ -44,6 +46,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies and checks arguments on the caller's thread, then runs each call as an operation. */
@@ -217,17 +220,26 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<CommitReceipt> commit(
-      String lease, int messageCount, StateChange stateChange, List<Message> outputs) {
+      String lease,
+      int messageCount,
+      StateChange stateChange,
+      List<Message> outputs,
+      List<TimerChange> timers) {
     return ClientCall.catchRefusal(
         () -> {
           LeaseReference reference = LeaseReference.decodeText(lease);
           byte[] newState = stateChange.getNewState();
           SharedBuffer state = newState == null ? null : SharedBuffer.wrap(newState.clone());
+          LeaseView handle = LeaseView.copyOf(reference.handle());
+          List<MessageView> timerOutputs =
+              timers.stream().map(timer -> StagedTimer.copyOf(timer).toOutput(handle)).toList();
           Function<List<MessageView>, CommitView> commitFactory =
               routed ->
                   new CommitView(
-                      routed,
-                      LeaseView.copyOf(reference.handle()),
+                      timerOutputs.isEmpty()
+                          ? routed
+                          : Stream.concat(routed.stream(), timerOutputs.stream()).toList(),
+                      handle,
                       reference.index(),
                       messageCount,
                       stateChange.isChained(),
@@ -289,6 +301,15 @@ public final class DefaultLowLevelClient implements LowLevelClient {
             nack.setDelayMs((int) Errors.toCheckedMs("delay_ms", delay, Integer.MAX_VALUE));
           }
           return sendNack(nack);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> defer(String lease, Duration delay) {
+    return ClientCall.catchRefusal(
+        () -> {
+          int delayMs = (int) Errors.toCheckedMs("delay_ms", delay, Integer.MAX_VALUE);
+          return sendNack(LeaseReference.decodeText(lease).createDeferral(delayMs));
         });
   }
 

@@ -11,6 +11,7 @@ import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.Throwables;
+import dev.tiller.protocol.FeatureLevel;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -184,12 +185,30 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     unroutedSends.remove(group);
   }
 
+  /** A shard would refuse the send's whole batch, with the messages that have no options. */
+  private void checkFeatureLevel(PendingSend send, String group) {
+    context
+        .getFeatureLevels()
+        .requireLevel(
+            FeatureLevel.V4,
+            "a message with a TTL",
+            context.getSettings().sendTimeoutMs(),
+            failure -> {
+              send.levelRefusal = failure;
+              context.getLoop().execute(() -> routeSends(group));
+            });
+  }
+
   /** Passes on or fails a send. Otherwise, arranges to resume routing and returns false. */
   private boolean tryRoute(PendingSend send) {
     if (tracker.tryDropSend(send)) {
       return true;
     }
     String group = getRoutingGroup(send);
+    if (send.levelRefusal != null) {
+      tracker.resolveFailed(send, send.levelRefusal);
+      return true;
+    }
     QueueDirectory.Lookup lookup = Objects.requireNonNull(send.lookup);
     if (QueueDirectory.isTransient(lookup.getFailure())) {
       lookup = context.getQueues().resolveName(send.staged.queue());
@@ -204,6 +223,10 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     if (failure != null && !(lookup.isQueueMissing() && send.hasSuppliedSequence())) {
       tracker.resolveFailed(send, failure);
       return true;
+    }
+    if (send.message.hasOptions() && !context.getFeatureLevels().isConfirmed(FeatureLevel.V4)) {
+      checkFeatureLevel(send, group);
+      return false;
     }
     send.setQueueId(lookup.getQueueId(), context.getRandom());
     SendSession session = selectSession(send);

@@ -37,6 +37,9 @@ final class PendingSend extends IntrusiveList.Node<PendingSend> {
   @Nullable TillerException reportedFailure;
   QueueDirectory.@Nullable Lookup lookup;
 
+  /** Why the feature level that the message needs could not be confirmed. */
+  @Nullable TillerException levelRefusal;
+
   /**
    * The controller resolved the queue's name after the call, so {@code QUEUE_NOT_FOUND} is true.
    */

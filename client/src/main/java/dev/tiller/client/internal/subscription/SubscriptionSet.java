@@ -302,6 +302,7 @@ public final class SubscriptionSet {
         .setSequence(subscribeSequence)
         .setLeaseMs(leaseMs)
         .setConfirmsIsolation(listener.confirmsIsolation())
+        .setAcceptsTimerNames(true)
         .setMaxRunLength(runLength)
         .setMaxBytes(maxBytesPerShard)
         .setPolling(polling)

@@ -3,10 +3,12 @@ package dev.tiller.client.internal.worker;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Renew;
@@ -262,6 +264,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
                 endRun(createNackAfterCommit(endIndex));
                 return;
               }
+              reportRefusedDeferral(nack, response.getFailure());
               if (nack.getUnattempted()) {
                 worker.onReturnEnded(nack.getLease(), response);
               }
@@ -272,6 +275,17 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
               }
               endRun(null);
             });
+  }
+
+  /** Before feature level 4 the lease expires instead, which the application should learn. */
+  private void reportRefusedDeferral(Nack.Builder nack, Failure failure) {
+    StagedTransaction transaction = execution.getUnsuccessfulTransaction();
+    if (nack.getAction() == Nack.Action.DEFER
+        && transaction != null
+        && (failure.getCode() == FailureCode.UNSUPPORTED_VERSION
+            || failure.getCode() == FailureCode.INVALID_REQUEST)) {
+      worker.getListeners().reportError(transaction.getMessage(), Errors.toException(failure));
+    }
   }
 
   private void stopRenewing() {
@@ -307,6 +321,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     return switch (unsuccessful.getDecision()) {
       case NACK ->
           lease.createNack("nacked by the handler").setDelayMs(unsuccessful.getNackDelayMs());
+      case DEFER -> lease.createDeferral(unsuccessful.getNackDelayMs());
       case DEAD_LETTER ->
           lease.createNack(unsuccessful.getReason()).setAction(Nack.Action.DEAD_LETTER);
       case PARK -> lease.createNack(unsuccessful.getReason()).setAction(Nack.Action.PARK);

@@ -122,7 +122,7 @@ final class RunCommitter {
     long outputBytes = 0;
     for (int index = committedCount; index < maxEndIndex; index++) {
       StagedTransaction transaction = execution.getTransaction(index);
-      outputCount += transaction.getOutputs().size();
+      outputCount += transaction.getOutputCount();
       outputBytes += transaction.getOutputBytes();
       if (outputCount > Limits.MAX_OUTPUTS_PER_COMMIT
           || outputBytes > StagedTransaction.MAX_OUTPUT_BYTES) {
@@ -141,6 +141,9 @@ final class RunCommitter {
       StagedTransaction transaction = execution.getTransaction(index);
       stateChanged |= transaction.isStateChanged();
       outputBytes += transaction.getOutputBytes();
+      if (!transaction.getTimers().isEmpty()) {
+        outputs.addAll(transaction.getTimers());
+      }
       for (StagedMessage output : transaction.getOutputs()) {
         QueueDirectory.Lookup lookup = context.getQueues().resolveName(output.queue());
         if (lookup.getQueueId() != RouteKeys.MISSING_QUEUE_ID) {
@@ -269,7 +272,13 @@ final class RunCommitter {
    */
   static boolean isContentRefusal(TillerException cause) {
     return switch (cause.getCode()) {
-      case QUEUE_NOT_FOUND, PERMISSION_DENIED, INVALID_REQUEST, TOO_LARGE, QUOTA_EXCEEDED -> true;
+      case QUEUE_NOT_FOUND,
+          PERMISSION_DENIED,
+          INVALID_REQUEST,
+          TOO_LARGE,
+          QUOTA_EXCEEDED,
+          UNSUPPORTED_VERSION ->
+          true;
       default -> false;
     };
   }

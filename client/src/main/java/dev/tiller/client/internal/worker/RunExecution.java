@@ -188,7 +188,7 @@ final class RunExecution {
     StagedTransaction transaction =
         new StagedTransaction(
             new GrantedMessage(queue, grant, succeededCount),
-            grant.lease().unkeyed(),
+            grant.lease(),
             state,
             settings.interceptor());
     CompletionStage<?> stage;

@@ -6,11 +6,15 @@ import dev.tiller.client.Interceptor;
 import dev.tiller.client.Message;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.TimerChange;
 import dev.tiller.client.Transaction;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.Throwables;
+import dev.tiller.client.internal.lease.StagedTimer;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +35,7 @@ final class StagedTransaction implements Transaction {
   enum Decision {
     COMMIT,
     NACK,
+    DEFER,
     DEAD_LETTER,
     PARK,
     ABANDON,
@@ -38,9 +43,10 @@ final class StagedTransaction implements Transaction {
   }
 
   private final ReceivedMessage message;
-  private final boolean unkeyed;
+  private final LeaseView lease;
   private final Interceptor interceptor;
   private final List<StagedMessage> outputs = new ArrayList<>(0);
+  private List<MessageView> timers = List.of();
   private @Nullable SharedBuffer state;
   private boolean stateChanged;
   private int outputBytes;
@@ -53,12 +59,12 @@ final class StagedTransaction implements Transaction {
 
   StagedTransaction(
       ReceivedMessage message,
-      boolean unkeyed,
+      LeaseView lease,
       @Nullable SharedBuffer state,
       Interceptor interceptor) {
     this.interceptor = interceptor;
     this.message = message;
-    this.unkeyed = unkeyed;
+    this.lease = lease;
     this.state = state;
   }
 
@@ -70,7 +76,7 @@ final class StagedTransaction implements Transaction {
   @Override
   public void setState(byte[] newState) {
     checkNotSealed();
-    if (unkeyed) {
+    if (lease.unkeyed()) {
       throw new TillerException(ErrorCode.INVALID_REQUEST, "an unkeyed message cannot have state");
     }
     checkLimit("state size in bytes", newState.length, Limits.MAX_STATE_BYTES);
@@ -89,10 +95,18 @@ final class StagedTransaction implements Transaction {
   public void send(Message output) {
     checkNotSealed();
     StagedMessage staged = StagedMessage.copyOf(interceptor.onOutput(message, output));
-    checkLimit("output count", outputs.size() + 1, Limits.MAX_OUTPUTS_PER_COMMIT);
-    checkLimit("output size in bytes", outputBytes + staged.getEncodedBytes(), MAX_OUTPUT_BYTES);
+    reserveOutput(staged.getEncodedBytes());
     outputs.add(staged);
-    outputBytes += staged.getEncodedBytes();
+  }
+
+  @Override
+  public void setTimer(String name, Duration delay, byte[] body) {
+    changeTimer(TimerChange.set(name, delay, body));
+  }
+
+  @Override
+  public void cancelTimer(String name) {
+    changeTimer(TimerChange.cancel(name));
   }
 
   @Override
@@ -100,6 +114,12 @@ final class StagedTransaction implements Transaction {
     checkNotSealed();
     nackDelayMs = (int) Errors.toCheckedMs("delay_ms", delay, Integer.MAX_VALUE);
     decision = Decision.NACK;
+  }
+
+  @Override
+  public void defer(Duration delay) {
+    nack(delay);
+    decision = Decision.DEFER;
   }
 
   @Override
@@ -162,6 +182,15 @@ final class StagedTransaction implements Transaction {
     return outputs;
   }
 
+  List<MessageView> getTimers() {
+    return timers;
+  }
+
+  /** Returns the number of outputs and changes of timers, which share a commit's limit. */
+  int getOutputCount() {
+    return outputs.size() + timers.size();
+  }
+
   int getOutputBytes() {
     return outputBytes;
   }
@@ -180,6 +209,25 @@ final class StagedTransaction implements Transaction {
 
   @Nullable CommitListener getListener() {
     return listener;
+  }
+
+  private void changeTimer(TimerChange change) {
+    checkNotSealed();
+    if (lease.unkeyed()) {
+      throw new TillerException(ErrorCode.INVALID_REQUEST, "an unkeyed message cannot have timers");
+    }
+    MessageView timer = StagedTimer.copyOf(change).toOutput(lease);
+    reserveOutput(timer.getSizeBytes());
+    if (timers.isEmpty()) {
+      timers = new ArrayList<>(1);
+    }
+    timers.add(timer);
+  }
+
+  private void reserveOutput(int sizeBytes) {
+    checkLimit("output count", getOutputCount() + 1, Limits.MAX_OUTPUTS_PER_COMMIT);
+    checkLimit("output size in bytes", outputBytes + sizeBytes, MAX_OUTPUT_BYTES);
+    outputBytes += sizeBytes;
   }
 
   private void checkNotSealed() {

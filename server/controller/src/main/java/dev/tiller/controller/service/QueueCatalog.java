@@ -42,6 +42,7 @@ final class QueueCatalog {
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_PAGE_SIZE = 10_000;
   private static final int MAX_EXPECTED_SENDS_PER_S = 100_000_000;
+  private static final int MAX_DELIVERIES_PER_S = 1_000_000;
   private static final long MIN_STATE_TTL_MS = 1000;
   private static final long MAX_STATE_TTL_MS = TimeUnit.DAYS.toMillis(3650);
 
@@ -282,6 +283,10 @@ final class QueueCatalog {
       requireSqsLevel();
       SqsSettingsEditor.mergeSettings(queueSettings, changes.getSqs());
     }
+    if (queueSettings.getMaxDeliveriesPerS() != 0) {
+      RefusalException.throwIfPresent(
+          metadata.checkFeatureLevel(FeatureLevel.V4, "max_deliveries_per_s"));
+    }
     if (queueSettings.getMessageTtlMs() != 0) {
       RefusalException.throwIfPresent(
           metadata.checkFeatureLevel(FeatureLevel.V4, "message_ttl_ms"));
@@ -328,6 +333,9 @@ final class QueueCatalog {
     if (current.getStateTtlMs() == 0 && merged.getStateTtlMs() != 0) {
       merged.setStateTtlGeneration(current.getStateTtlGeneration() + 1);
     }
+    if (changes.hasMaxDeliveriesPerS()) {
+      merged.setMaxDeliveriesPerS(changes.getMaxDeliveriesPerS());
+    }
     if (changes.hasMessageTtlMs()) {
       merged.setMessageTtlMs(changes.getMessageTtlMs());
     }
@@ -353,6 +361,7 @@ final class QueueCatalog {
 
   private static void checkSettings(QueueSettings.Builder merged) {
     checkRange("lease_ms", merged.getLeaseMs(), Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS);
+    checkRange("max_deliveries_per_s", merged.getMaxDeliveriesPerS(), 0, MAX_DELIVERIES_PER_S);
     checkRange("max_attempts", merged.getMaxAttempts(), 0, Integer.MAX_VALUE);
     checkRange("retry_backoff_ms", merged.getRetryBackoffMs(), 0, Integer.MAX_VALUE);
     checkRange(

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -104,7 +105,12 @@ public final class MessageApi {
   private static CompletableFuture<CommitReceipt> startCommit(
       ApiRequest request, RequestBodies.Commit commit) {
     return getOperations(request)
-        .commit(commit.lease(), commit.messageCount(), commit.stateChange(), commit.outputs());
+        .commit(
+            commit.lease(),
+            commit.messageCount(),
+            commit.stateChange(),
+            commit.outputs(),
+            commit.timers());
   }
 
   private static CompletableFuture<?> releaseLease(ApiRequest request) throws IOException {
@@ -141,6 +147,7 @@ public final class MessageApi {
     String lease = request.getPathParameter("lease");
     return switch (nack.action()) {
       case RETRY -> getOperations(request).nack(lease, nack.delay(), nack.error());
+      case DEFER -> getOperations(request).defer(lease, Objects.requireNonNull(nack.delay()));
       case DEAD_LETTER -> getOperations(request).deadLetter(lease, nack.error());
       case PARK -> getOperations(request).park(lease, nack.error());
     };

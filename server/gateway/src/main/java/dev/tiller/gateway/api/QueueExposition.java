@@ -50,7 +50,11 @@ final class QueueExposition {
           new Family(
               "tiller_queue_failed_attempts_total",
               "Nacks and expired leases since the queue was created",
-              QueueStats::failedAttemptTotal));
+              QueueStats::failedAttemptTotal),
+          new Family(
+              "tiller_queue_expired_total",
+              "Messages whose TTL passed since the queue was created",
+              QueueStats::expiredTotal));
 
   private QueueExposition() {}
 

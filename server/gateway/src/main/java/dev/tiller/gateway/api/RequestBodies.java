@@ -3,6 +3,7 @@ package dev.tiller.gateway.api;
 import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
+import dev.tiller.client.TimerChange;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.gateway.json.JsonInput;
@@ -20,7 +21,12 @@ final class RequestBodies {
   /** One element of a batch of commits. */
   sealed interface BatchElement {}
 
-  record Commit(String lease, int messageCount, StateChange stateChange, List<Message> outputs)
+  record Commit(
+      String lease,
+      int messageCount,
+      StateChange stateChange,
+      List<Message> outputs,
+      List<TimerChange> timers)
       implements BatchElement {}
 
   record RefusedCommit(Exception refusal) implements BatchElement {}
@@ -31,6 +37,7 @@ final class RequestBodies {
 
   enum NackAction {
     RETRY,
+    DEFER,
     DEAD_LETTER,
     PARK
   }
@@ -122,6 +129,7 @@ final class RequestBodies {
     String lease = pathLease;
     List<StateChange> changes = new ArrayList<>(1);
     List<Message> outputs = List.of();
+    List<TimerChange> timers = new ArrayList<>(0);
     boolean chained = false;
     int messageCount = 1;
     for (String field = input.readFieldName(); field != null; field = input.readFieldName()) {
@@ -138,12 +146,21 @@ final class RequestBodies {
         case "outputs" ->
             outputs =
                 input.isNull() ? List.of() : input.readMessages(Limits.MAX_OUTPUTS_PER_COMMIT);
+        case "set_timers" ->
+            timers.addAll(
+                input.isNull() ? List.of() : input.readTimers(Limits.MAX_OUTPUTS_PER_COMMIT));
+        case "cancel_timers" ->
+            timers.addAll(
+                input.isNull()
+                    ? List.of()
+                    : input.readCancellations(Limits.MAX_OUTPUTS_PER_COMMIT));
         case "chained_state" -> chained = !input.isNull() && input.readBoolean();
         case "message_count" -> messageCount = input.isNull() ? 1 : input.readInt();
         case "lease" -> lease = input.readText();
         default ->
             throw input.createUnknownFieldError(
-                "state, state_base64, delete_state, chained_state, outputs, message_count, lease");
+                "state, state_base64, delete_state, chained_state, outputs, set_timers, cancel_timers,"
+                    + " message_count, lease");
       }
     }
     if (lease == null) {
@@ -156,8 +173,12 @@ final class RequestBodies {
       throw input.createError(
           "expected at most one of \"state\", \"state_base64\" and \"delete_state\"");
     }
+    if (timers.size() > 1
+        && timers.stream().map(TimerChange::name).distinct().count() < timers.size()) {
+      throw input.createError("a name occurs twice in \"set_timers\" and \"cancel_timers\"");
+    }
     StateChange change = changes.isEmpty() ? StateChange.KEEP : changes.get(0);
-    return new Commit(lease, messageCount, chained ? change.asChained() : change, outputs);
+    return new Commit(lease, messageCount, chained ? change.asChained() : change, outputs, timers);
   }
 
   static Duration parseRenew(JsonInput input) throws IOException {
@@ -209,8 +230,11 @@ final class RequestBodies {
         default -> throw input.createUnknownFieldError("action, delay_ms, error");
       }
     }
-    if (delay != null && action != NackAction.RETRY) {
-      throw input.createError("\"delay_ms\" requires the action \"retry\"");
+    if (delay == null && action == NackAction.DEFER) {
+      throw input.createError("the action \"defer\" requires \"delay_ms\"");
+    }
+    if (delay != null && action != NackAction.RETRY && action != NackAction.DEFER) {
+      throw input.createError("\"delay_ms\" requires the action \"retry\" or \"defer\"");
     }
     return new Nack(action, delay, error);
   }
@@ -218,9 +242,10 @@ final class RequestBodies {
   private static NackAction parseNackAction(JsonInput input) throws IOException {
     return switch (input.readText()) {
       case "retry" -> NackAction.RETRY;
+      case "defer" -> NackAction.DEFER;
       case "dead_letter" -> NackAction.DEAD_LETTER;
       case "park" -> NackAction.PARK;
-      default -> throw input.createError("\"action\" must be retry, dead_letter or park");
+      default -> throw input.createError("\"action\" must be retry, defer, dead_letter or park");
     };
   }
 
@@ -252,6 +277,8 @@ final class RequestBodies {
             case "retry_backoff_ms" -> options.withRetryBackoff(input.readMilliseconds());
             case "max_retry_backoff_ms" -> options.withMaxRetryBackoff(input.readMilliseconds());
             case "max_hold_ms" -> options.withMaxHoldTime(input.readMilliseconds());
+            case "message_ttl_ms" -> options.withMessageTtl(input.readMilliseconds());
+            case "max_deliveries_per_s" -> options.withMaxDeliveryRate(input.readInt());
             case "state_ttl_ms" -> options.withStateTtl(input.readMilliseconds());
             case "idempotency_window_ms" -> options.withIdempotencyWindow(input.readMilliseconds());
             case "deletion_protection" -> options.withDeletionProtection(input.readBoolean());
@@ -262,7 +289,8 @@ final class RequestBodies {
                 throw input.createUnknownFieldError(
                     "lease_ms, max_attempts, retry_backoff_ms, max_retry_backoff_ms, max_hold_ms,"
                         + " max_depth, dead_letter_queue, expected_sends_per_s, state_ttl_ms,"
-                        + " deletion_protection, idempotency_window_ms");
+                        + " deletion_protection, idempotency_window_ms, message_ttl_ms,"
+                        + " max_deliveries_per_s");
           };
     }
     return options;

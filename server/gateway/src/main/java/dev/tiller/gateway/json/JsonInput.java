@@ -16,6 +16,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.TimerChange;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Quantities;
 import java.io.ByteArrayOutputStream;
@@ -309,6 +310,7 @@ public final class JsonInput {
     List<byte[]> bodies = new ArrayList<>(1);
     Map<String, String> headers = Map.of();
     Duration delay = Duration.ZERO;
+    Duration ttl = Duration.ZERO;
     for (String field = readNonNullFieldName(); field != null; field = readNonNullFieldName()) {
       switch (field) {
         case "queue" -> queue = readText();
@@ -317,8 +319,10 @@ public final class JsonInput {
         case "body_base64" -> bodies.add(readBase64());
         case "headers" -> headers = readHeaders();
         case "delay_ms" -> delay = readMilliseconds();
+        case "ttl_ms" -> ttl = readMilliseconds();
         default ->
-            extraFields.readField(this, field, "queue, key, body, body_base64, headers, delay_ms");
+            extraFields.readField(
+                this, field, "queue, key, body, body_base64, headers, delay_ms, ttl_ms");
       }
     }
     if (queue == null) {
@@ -327,7 +331,31 @@ public final class JsonInput {
     if (bodies.size() != 1) {
       throw createError("expected exactly one of \"body\" and \"body_base64\"");
     }
-    return Message.of(queue, key, bodies.get(0)).withHeaders(headers).withDelay(delay);
+    return Message.of(queue, key, bodies.get(0)).withHeaders(headers).withDelay(delay).withTtl(ttl);
+  }
+
+  /** Reads an array of at most {@code maxCount} timers to set. */
+  public List<TimerChange> readTimers(int maxCount) throws IOException {
+    return readObjects(maxCount, JsonInput::readTimer);
+  }
+
+  /** Reads an array of at most {@code maxCount} names of timers to cancel. */
+  public List<TimerChange> readCancellations(int maxCount) throws IOException {
+    requireToken(JsonToken.START_ARRAY, "an array");
+    String field = parser.currentName();
+    List<TimerChange> cancellations = new ArrayList<>();
+    while (parser.nextToken() == JsonToken.VALUE_STRING) {
+      if (cancellations.size() == maxCount) {
+        throw errorFactory.apply(
+            ErrorCode.TOO_LARGE, "\"" + field + "\" has more than " + maxCount + " elements");
+      }
+      addObjects(1);
+      cancellations.add(TimerChange.cancel(parser.getText()));
+    }
+    if (!parser.hasToken(JsonToken.END_ARRAY)) {
+      throw createError("each element of \"" + field + "\" must be a string");
+    }
+    return cancellations;
   }
 
   /** Creates the error for a current field that is not among {@code knownFields}. */
@@ -341,14 +369,41 @@ public final class JsonInput {
     return errorFactory.apply(ErrorCode.INVALID_REQUEST, cause);
   }
 
+  private TimerChange readTimer() throws IOException {
+    String name = null;
+    Duration delay = null;
+    List<byte[]> bodies = new ArrayList<>(1);
+    for (String field = readNonNullFieldName(); field != null; field = readNonNullFieldName()) {
+      switch (field) {
+        case "name" -> name = readText();
+        case "delay_ms" -> delay = readMilliseconds();
+        case "body" -> bodies.add(readContent());
+        case "body_base64" -> bodies.add(readBase64());
+        default -> throw createUnknownFieldError("name, delay_ms, body, body_base64");
+      }
+    }
+    if (name == null || delay == null) {
+      throw createError("a timer needs \"name\" and \"delay_ms\"");
+    }
+    if (bodies.size() > 1) {
+      throw createError("expected at most one of \"body\" and \"body_base64\"");
+    }
+    addObjects(1);
+    return TimerChange.set(name, delay, bodies.isEmpty() ? new byte[0] : bodies.get(0));
+  }
+
   private Message countObjects(Message message) {
-    objectCount += 1 + message.headers().size();
+    addObjects(1 + message.headers().size());
+    return message;
+  }
+
+  private void addObjects(int count) {
+    objectCount += count;
     if (objectCount > MAX_OBJECT_COUNT) {
       throw errorFactory.apply(
           ErrorCode.TOO_LARGE,
           "the request has more than " + MAX_OBJECT_COUNT + " messages and headers together");
     }
-    return message;
   }
 
   private Map<String, String> readHeaders() throws IOException {

@@ -74,6 +74,8 @@ public final class JsonOutput {
         .put("dead_letter_queue", queue.deadLetterQueue())
         .put("expected_sends_per_s", queue.expectedRate())
         .put("state_ttl_ms", queue.stateTtl().toMillis())
+        .put("message_ttl_ms", queue.messageTtl().toMillis())
+        .put("max_deliveries_per_s", queue.maxDeliveryRate())
         .put("deletion_protection", queue.deletionProtection())
         .put("idempotency_window_ms", queue.idempotencyWindow().toMillis())
         .put("shard_count", queue.shardCount())
@@ -89,8 +91,12 @@ public final class JsonOutput {
             .put("message_id", delivery.messageId())
             .put("attempt", delivery.attempt())
             .put("lease_ms", delivery.leaseDuration().toMillis())
+            .put("stored_at", delivery.storedAt().toString())
             .put("key", delivery.key())
             .putPOJO("headers", delivery.headers());
+    if (delivery.timerName() != null) {
+      object.put("timer_name", delivery.timerName());
+    }
     if (delivery.isolated()) {
       object.put("isolated", true);
     }

@@ -62,6 +62,7 @@ function renderCounts(queue) {
     Delayed: formatNumber(queue.delayed),
     "Outbox lag": formatDuration(queue.outbox_lag_ms),
     Committed: formatNumber(queue.committed_total),
+    Expired: formatNumber(queue.expired_total),
   });
 }
 
@@ -73,6 +74,9 @@ function renderSettings(queue) {
     "Maximum depth": () => (queue.max_depth ? formatNumber(queue.max_depth) : "unlimited"),
     "Dead-letter queue": () => (queue.dead_letter_queue ? createQueueLink(queue.dead_letter_queue) : "none"),
     "State TTL": () => (queue.state_ttl_ms ? formatDuration(queue.state_ttl_ms) : "unlimited"),
+    "Message TTL": () => (queue.message_ttl_ms ? formatDuration(queue.message_ttl_ms) : "unlimited"),
+    "Deliveries per second": () =>
+      queue.max_deliveries_per_s ? formatNumber(queue.max_deliveries_per_s) : "unlimited",
     "Idempotency window": () => formatDuration(queue.idempotency_window_ms),
     "Deletion protection": () => (queue.deletion_protection ? "on" : "off"),
     Shards: () => queue.shard_count,

@@ -37,6 +37,7 @@ final class Dispatcher {
   private final BacklogHints hints;
   private final GrantProbe grantProbe;
   private final LowDiskPacer lowDiskPacer;
+  private final DeliveryRateLimiter rateLimiter;
   private final CoalescingTimer leaseMemoryTimer;
   private final CoalescingTimer dispatchTimer;
   private final CoalescingTimer backPressureTimer;
@@ -62,9 +63,14 @@ final class Dispatcher {
     hints = new BacklogHints(runtime, responder);
     grantProbe = new GrantProbe(runtime);
     lowDiskPacer = new LowDiskPacer(runtime);
+    rateLimiter = new DeliveryRateLimiter(runtime, this::activateQueue);
     leaseMemoryTimer = runtime.createTimer(this::retryPacedQueues);
     dispatchTimer = runtime.createTimer(this::dispatchKeys);
     backPressureTimer = runtime.createTimer(this::retryBackPressuredSubscriptions);
+  }
+
+  DeliveryRateLimiter getRateLimiter() {
+    return rateLimiter;
   }
 
   /** Reports that a queue may have both ready keys and credit. */
@@ -135,9 +141,11 @@ final class Dispatcher {
     while (!subscribers.availableAttachments.isEmpty()) {
       Attachment attachment = subscribers.availableAttachments.first();
       if (canReceiveGrant(attachment.subscription)) {
-        subscribers.availableAttachments.addAndMoveToLast(attachment);
-        startGrant(attachment);
-        enqueueQueue(subscribers);
+        if (rateLimiter.tryTakePermit(subscribers)) {
+          subscribers.availableAttachments.addAndMoveToLast(attachment);
+          startGrant(attachment);
+          enqueueQueue(subscribers);
+        }
         return;
       }
       attachment.awaitCredit();
@@ -153,7 +161,8 @@ final class Dispatcher {
     }
     while (!subscription.waitingAttachments.isEmpty()) {
       Attachment attachment = subscription.waitingAttachments.first();
-      if (canStartGrant(attachment.subscribers)) {
+      if (canStartGrant(attachment.subscribers)
+          && rateLimiter.tryTakePermit(attachment.subscribers)) {
         subscription.waitingAttachments.addAndMoveToLast(attachment);
         startGrant(attachment);
         enqueueSubscription(subscription);
@@ -271,17 +280,18 @@ final class Dispatcher {
 
   private void loadGrant(Attachment attachment, KeyEntry entry) {
     Subscription subscription = attachment.subscription;
-    RunLoader.Run borrowedRun = loader.borrowRun(entry, subscription.maxRunLength);
+    int maxRunLength = rateLimiter.limitRunLength(entry.queue.queueId, subscription.maxRunLength);
+    RunLoader.Run borrowedRun = loader.borrowRun(entry, maxRunLength);
     if (borrowedRun != null) {
       onRunLoaded(attachment, entry, borrowedRun);
       return;
     }
-    long estimatedBytes = loader.estimateRunBytes(entry, subscription.maxRunLength);
+    long estimatedBytes = loader.estimateRunBytes(entry, maxRunLength);
     subscription.byteLimit.addLoadingBytes(estimatedBytes);
     loader.loadRun(
         attachment.subscribers,
         entry,
-        subscription.maxRunLength,
+        maxRunLength,
         run -> {
           if (!subscription.byteLimit.canStartLoad()) {
             activateSubscription(subscription);
@@ -331,13 +341,20 @@ final class Dispatcher {
 
   private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {
     subscription.reservedCredit--;
+    int queueId = entry.queue.queueId;
     if (run == null) {
       subscription.credit++;
+      rateLimiter.recordGrant(queueId, 0);
       activateSubscription(subscription);
       return;
     }
     QueueDescriptor queue = subscription.closed ? null : findPermittedQueue(subscription, entry);
+    int permittedCount = rateLimiter.limitRunLength(queueId, run.messages.size());
+    if (permittedCount < run.messages.size()) {
+      run.messages = run.messages.subList(0, permittedCount);
+    }
     subscription.byteLimit.truncateRun(entry, run);
+    rateLimiter.recordGrant(queueId, queue == null ? 0 : run.messages.size());
     if (queue == null || run.messages.isEmpty()) {
       subscription.credit++;
       runtime.deliveryMemory.releaseBytes(run.heapBytes);

@@ -7,6 +7,7 @@ import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.ReserveDeliveries;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.WorkerGroup;
@@ -57,6 +58,11 @@ public final class Subscriptions {
     responder = new DeliveryResponder(runtime, leases);
     dispatcher = new Dispatcher(runtime, keys, leases, loader, responder, this::failSubscription);
     assignment = new WorkerAssignment(runtime.range, responder, dispatcher, runtime::createTimer);
+  }
+
+  /** Handles another shard's request for a part of a queue's delivery rate. */
+  public void onReserveDeliveries(Call call, ReserveDeliveries request) {
+    dispatcher.getRateLimiter().onReserveDeliveries(call, request);
   }
 
   /** Handles a {@link Subscribe}. */
@@ -173,6 +179,7 @@ public final class Subscriptions {
 
   /** Ends the subscriptions that include a deleted queue. */
   public void closeDeletedQueues() {
+    dispatcher.getRateLimiter().removeUnlimitedQueues();
     for (Subscription subscription : List.copyOf(subscriptionsByWorker.values())) {
       subscription.attachments.stream()
           .mapToInt(attachment -> attachment.subscribers.queue.queueId)

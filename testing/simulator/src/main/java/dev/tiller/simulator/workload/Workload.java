@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client processes of one simulation, from creating the queues to reading the final state. */
@@ -35,6 +36,7 @@ public final class Workload {
   private final RevocationActor revocation;
   private final boolean usesStateTtl;
   private @Nullable IdempotentActor idempotentActor;
+  private final List<DrainedActor> drainedActors = new ArrayList<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
 
   /** The seeds of each started client, and the brokers in all routing responses to it. */
@@ -80,6 +82,9 @@ public final class Workload {
       idempotentActor = new IdempotentActor(traffic, List.of(client, createOperatorClient()));
       idempotentActor.startSteps();
     }
+    startSometimes(() -> new TimerActor(cluster, traffic));
+    startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));
+    startSometimes(() -> new DeliveryRateActor(traffic, createOperatorClient()));
     revocation.startSteps();
     operator.startSteps();
     for (int number = 1; number <= CLIENT_COUNT; number++) {
@@ -153,6 +158,17 @@ public final class Workload {
     revocation.checkHealthyCluster();
   }
 
+  private void startSometimes(Supplier<DrainedActor> factory) {
+    if (scheduler.drawChance(0.3)) {
+      DrainedActor actor = factory.get();
+      for (String queue : actor.listQueues()) {
+        cluster.awaitResult(cluster.getAdmin().createQueue(queue, RemovalActor.OPTIONS));
+      }
+      drainedActors.add(actor);
+      actor.startSteps();
+    }
+  }
+
   private TillerClient createOperatorClient() {
     return cluster.createRandomClient(cluster.createClientThread("operator"));
   }
@@ -207,6 +223,7 @@ public final class Workload {
     if (idempotentActor != null) {
       queues.add(IdempotentActor.QUEUE);
     }
+    drainedActors.forEach(actor -> queues.addAll(actor.listQueues()));
     for (String queue : queues) {
       QueueStats stats =
           cluster.awaitResult(cluster.getAdmin().getMessageAdmin().getQueueStats(queue));
@@ -216,6 +233,12 @@ public final class Workload {
           || stats.parkedKeys() != 0
           || !stats.outboxLag().isZero()) {
         return queue + " has " + stats;
+      }
+    }
+    for (DrainedActor actor : drainedActors) {
+      String problem = actor.findMissingEffect();
+      if (problem != null) {
+        return problem;
       }
     }
     return idempotentActor == null ? null : idempotentActor.findMissingMessage();

@@ -17,6 +17,7 @@ import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
+import dev.tiller.client.TimerChange;
 import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.ClusterStatus;
@@ -108,6 +109,36 @@ class RestoreScenarioTest {
 
     assertThat(restored.messageId()).isEqualTo(earlier.messageId());
     assertThat(restored.attempt()).isEqualTo(1);
+  }
+
+  @ScenarioTest
+  void timersAndTtlsContinue(Pipeline source) {
+    source.saveMessages(KEY, "a");
+    List<TimerChange> timers =
+        List.of(
+            TimerChange.set("cancelled", Duration.ZERO, new byte[0]),
+            TimerChange.set("kept", Duration.ofSeconds(30), new byte[0]));
+    Delivery first = receiveMessage(source);
+    source.saveMessages(KEY, "b");
+    source.saveMessage(createMessage(KEY, "c").withTtl(Duration.ofSeconds(20)));
+    source.awaitResult(
+        getRequests(source).commit(first.lease(), 1, StateChange.KEEP, List.of(), timers));
+    source.runForMs(1000);
+    createBackup(source);
+
+    Pipeline copy = restoreCopy(source, 3);
+    copy.awaitResult(
+        getRequests(copy)
+            .commit(
+                receiveMessage(copy).lease(),
+                1,
+                StateChange.KEEP,
+                List.of(),
+                List.of(TimerChange.cancel("cancelled"))));
+    copy.runForMs(40_000);
+
+    assertThat(copy.getStats(INPUT).expiredTotal()).isEqualTo(1);
+    assertThat(receiveMessage(copy).timerName()).isEqualTo("kept");
   }
 
   @ScenarioTest

@@ -19,13 +19,18 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Executes the commands that {@link ClientProcess} describes with the Java client. */
 final class JavaDriver {
+  private static final Set<String> DEFERRED_IDS = ConcurrentHashMap.newKeySet();
+
   private final List<CompletableFuture<String>> outcomes = new ArrayList<>();
   private TillerClient client;
   private Producer producer;
@@ -119,10 +124,32 @@ final class JavaDriver {
                     failure == null ? "SAVED" : ((TillerException) failure).getCode().name()));
   }
 
+  private static void forwardTimer(
+      ReceivedMessage message, Transaction transaction, String outputQueue) {
+    if (DEFERRED_IDS.add(message.messageId())) {
+      transaction.defer(Duration.ofMillis(10));
+    }
+    boolean recent = message.storedAt().isAfter(Instant.parse("2025-01-01T00:00:00Z"));
+    String summary = message.timerName() + " " + message.attempt() + " " + recent;
+    transaction.send(
+        Message.of(outputQueue, "timer", message.body()).withHeader("summary", summary));
+    transaction.send(
+        Message.of(outputQueue, "expiring", new byte[0]).withTtl(Duration.ofNanos(100_000)));
+  }
+
   private static void handleMessage(
       ReceivedMessage message, Transaction transaction, String outputQueue)
       throws InterruptedException {
+    if (message.timerName() != null) {
+      forwardTimer(message, transaction, outputQueue);
+      return;
+    }
     Map<String, String> headers = message.headers();
+    if (headers.containsKey("timers")) {
+      transaction.setTimer("cancelled", Duration.ZERO, new byte[0]);
+      transaction.setTimer("kept", Duration.ofMillis(50), message.body());
+      transaction.cancelTimer("cancelled");
+    }
     byte[] state = transaction.getState();
     String count =
         String.valueOf(state == null ? 1 : Integer.parseInt(new String(state, UTF_8)) + 1);

@@ -25,7 +25,7 @@ class InterfaceTrialsTest {
     body[99]++;
     messages.recordDelivery(body);
     QueueStats stats =
-        new QueueStats(0, 0, 0, 0, 1, 1, 0, Duration.ZERO, 0, Duration.ZERO, true, 0, true);
+        new QueueStats(0, 0, 0, 0, 1, 1, 0, Duration.ZERO, 0, Duration.ZERO, true, 0, true, 0);
     assertThatThrownBy(() -> messages.verifyOutcome(stats)).hasMessageContaining("1 of 1 messages");
   }
 }

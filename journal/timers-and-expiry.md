@@ -1,0 +1,50 @@
+# Timers, message expiry and the delivery rate
+
+A trial pipeline escalated unconfirmed bookings with delayed messages. All 900 obsolete ones of 1,000 were delivered, because a delayed message cannot be
+withdrawn. A carrier's limit of 100 calls a second parked 600 of its 2,000 keys, because the only way to slow down was a nack.
+
+## The wire format
+
+The packed message had no room for a new field, and a broker of release 0.3 closes the connection for a frame that it cannot parse.
+
+| Option | Result |
+|---|---|
+| New request types for sends and commits | A second decoder and size estimate for each, and the old broker closes the connection |
+| Reserved headers | Any sender could forge a timer's name, and a handler that copies headers would pass it on |
+| A flag in the delay, with the options after the content | The old broker closes the connection |
+| **A flag in the delay, with the options inside the key's field** | The old broker parses the message and refuses its delay. Messages without options keep their bytes. |
+
+A first version treated an impossible options size as a malformed frame. The request fuzzer then found that a random invalid delay closed the connection where it
+used to be refused, so such a size now reads as an invalid delay.
+
+A timer is an output with a name, so the commit's format, its limits, its flow control and the merging of a run's transactions needed no change. Only a worker that
+asks for timer names in its subscription gets them.
+
+## Cancellation
+
+| Option | Result |
+|---|---|
+| Write only the name's row, and drop stale delayed messages when they are due | No read. But a timer that is reset on every message leaves one delayed message each time, for up to a year, and they count towards `max_depth`. |
+| One row with all timers of a key | One read per commit, but the mover and the purge need a read too, and timers per key need a limit |
+| Record cancellations of due timers in the key row | No row outlives the due time. It needs to know whether the key has a due timer, which a backlog without key rows cannot tell. |
+| **A row per name, read before the commit** | Chosen. Cancelling frees the space at once. |
+
+Delayed rows used to be deleted only by steps that exclude each other. A commit cannot wait for a step, so steps skip the numbers that were cancelled since they began.
+`TimerTest` stops the mover and the index build between their read and their write to check this.
+
+## Expiry
+
+Every message could carry its tick, but that costs 8 bytes in all queues. Only messages with a TTL do. For the others, one tick in the queue row is an upper bound.
+A generation number, as for states, was unnecessary: storing an unstamped message clears that tick.
+
+The tick clock has steps of 500 ms, which would deliver a message with a TTL of 100 ms for up to a second. The TTL therefore adds the monotonic time since the last tick,
+capped at one tick.
+
+An index by expiry time would remove each message punctually, at the price of two more mutations per message in every queue with a TTL, which is every SQS queue.
+A sweep of key rows costs nothing per message, and an expired message is never delivered either way.
+
+## The delivery rate
+
+Dividing the rate among shards by their range needs no messages, but one busy key in a queue of four shards would get a quarter. Shards instead reserve slots from the
+queue's first shard. One permit per shard never lapses, or a receive without a wait time would always end before its slot. At 10 a second, that permit made the first
+second after a pause deliver 12. Using it late now postpones the next reservation, which gives 11.

@@ -1,0 +1,198 @@
+package dev.tiller.queue.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.ReserveDeliveries;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.runtime.QueueMaps;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces {@code max_deliveries_per_s}. The shard with the start of a queue divides time into
+ * consecutive slots, which the queue's shards reserve when they have both a message and a worker. A
+ * slot's permits lapse soon after it, so an idle period causes no burst.
+ */
+final class DeliveryRateLimiter {
+  private static final long SLOT_MS = 20;
+
+  /** Covers the latency of a reservation: a slot may start this early, and be used this late. */
+  private static final long TOLERANCE_MS = 20;
+
+  /** One queue's permits in this shard. */
+  private static final class Permits {
+    int count;
+    long expiresAtMs;
+
+    /** A permit that is used late postpones the next reservation until then. */
+    long pausedUntilMs = Long.MIN_VALUE;
+
+    /** Non-null while a reservation is pending. */
+    @Nullable QueueSubscribers waitingSubscribers;
+
+    /** In the shard with the start of the queue: the end of the last reserved slot. */
+    long reservedUntilNanos = Long.MIN_VALUE;
+  }
+
+  private final ShardRuntime runtime;
+  private final Consumer<QueueSubscribers> activator;
+  private final Int2ObjectMap<Permits> permitsByQueue = QueueMaps.createMap();
+
+  /** {@code activator} is told when a queue that lacked a permit may have one. */
+  DeliveryRateLimiter(ShardRuntime runtime, Consumer<QueueSubscribers> activator) {
+    this.runtime = runtime;
+    this.activator = activator;
+  }
+
+  /**
+   * Takes the permit for the first message of a grant, or else reserves a slot and returns false.
+   */
+  boolean tryTakePermit(QueueSubscribers subscribers) {
+    int queueId = subscribers.queue.queueId;
+    int rate = getRate(queueId);
+    if (rate == 0) {
+      return true;
+    }
+    Permits permits = getPermits(queueId);
+    if (permits.count == 0) {
+      boolean pending = permits.waitingSubscribers != null;
+      permits.waitingSubscribers = subscribers;
+      if (!pending) {
+        requestSlot(subscribers.queue, permits, rate);
+      }
+    }
+    if (permits.count == 0) {
+      return false;
+    }
+    permits.count--;
+    long nowMs = runtime.loop.getMonotonicMs();
+    if (nowMs >= permits.expiresAtMs) {
+      permits.pausedUntilMs = nowMs + 1000 / rate;
+    }
+    return true;
+  }
+
+  /** Returns how much of {@code maxCount} a grant can have that holds one permit. */
+  int limitRunLength(int queueId, int maxCount) {
+    return maxCount <= 1 || getRate(queueId) == 0
+        ? maxCount
+        : Math.min(maxCount, 1 + getPermits(queueId).count);
+  }
+
+  /** Settles a grant that holds one permit. {@code messageCount} is 0 if it was not made. */
+  void recordGrant(int queueId, int messageCount) {
+    if (messageCount != 1 && getRate(queueId) != 0) {
+      Permits permits = getPermits(queueId);
+      permits.count = Math.max(0, permits.count + 1 - messageCount);
+    }
+  }
+
+  /** Handles another shard's reservation. */
+  void onReserveDeliveries(Call call, ReserveDeliveries request) {
+    int queueId = request.getQueueId();
+    int rate = getRate(queueId);
+    Failure failure = runtime.checkRouteKey(RouteKeys.getQueueStart(queueId));
+    if (failure == null && rate == 0) {
+      failure =
+          Failures.create(
+              FailureCode.STALE_METADATA, "queue " + queueId + " has no known rate limit");
+    }
+    if (failure != null) {
+      call.fail(failure);
+      return;
+    }
+    long startMs = reserveSlot(getPermits(queueId), request.getCount(), rate);
+    // A deposed leader cannot commit, so it hands out no slot beside those of its successor.
+    runtime.store.afterCommit(
+        () -> {
+          long delayMs = Math.max(0, startMs - runtime.loop.getMonotonicMs());
+          call.respond(
+              Response.newBuilder()
+                  .setTransfer(TransferResponse.newBuilder().setDeliveryDelayMs(delayMs)));
+        });
+  }
+
+  /** Forgets the queues that no longer have a limit. */
+  void removeUnlimitedQueues() {
+    permitsByQueue.keySet().removeIf((int queueId) -> getRate(queueId) == 0);
+  }
+
+  private void requestSlot(QueueState queue, Permits permits, int rate) {
+    long nowMs = runtime.loop.getMonotonicMs();
+    if (nowMs < permits.pausedUntilMs) {
+      awaitSlot(permits, 0, permits.pausedUntilMs - nowMs);
+      return;
+    }
+    long waitingCount =
+        queue.getDepth() - queue.getCounts().getDelayIndexRowCount() - queue.leaseCount;
+    int count =
+        (int)
+            Math.max(
+                1,
+                Math.min(Math.max(waitingCount, queue.getReadyKeyCount()), rate * SLOT_MS / 1000));
+    long startKey = RouteKeys.getQueueStart(queue.queueId);
+    if (runtime.range.contains(startKey)) {
+      awaitSlot(permits, count, reserveSlot(permits, count, rate) - nowMs);
+      return;
+    }
+    runtime.sendTransfer(
+        startKey,
+        TransferRequest.newBuilder()
+            .setReserveDeliveries(
+                ReserveDeliveries.newBuilder().setQueueId(queue.queueId).setCount(count)),
+        response -> {
+          if (response.hasFailure()) {
+            awaitSlot(permits, 0, SLOT_MS);
+          } else {
+            awaitSlot(permits, count, response.getTransfer().getDeliveryDelayMs());
+          }
+        });
+  }
+
+  /** Returns the monotonic time at which the slot for {@code count} deliveries starts. */
+  private long reserveSlot(Permits permits, int count, int rate) {
+    long earliestNanos =
+        runtime.loop.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(TOLERANCE_MS);
+    long startNanos = Math.max(permits.reservedUntilNanos, earliestNanos);
+    permits.reservedUntilNanos = startNanos + TimeUnit.SECONDS.toNanos(count) / rate;
+    return TimeUnit.NANOSECONDS.toMillis(startNanos);
+  }
+
+  private void awaitSlot(Permits permits, int count, long delayMs) {
+    if (delayMs > 0) {
+      runtime.scheduleTask(delayMs, () -> awaitSlot(permits, count, 0));
+      return;
+    }
+    permits.count += count;
+    permits.expiresAtMs = runtime.loop.getMonotonicMs() + SLOT_MS + TOLERANCE_MS;
+    QueueSubscribers subscribers = requireNonNull(permits.waitingSubscribers);
+    permits.waitingSubscribers = null;
+    activator.accept(subscribers);
+  }
+
+  /** One permit never lapses, because a receive without a wait time may end before its slot. */
+  private Permits getPermits(int queueId) {
+    Permits permits = permitsByQueue.computeIfAbsent(queueId, unused -> new Permits());
+    if (permits.count > 1 && runtime.loop.getMonotonicMs() >= permits.expiresAtMs) {
+      permits.count = 1;
+    }
+    return permits;
+  }
+
+  private int getRate(int queueId) {
+    QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+    return queue == null ? 0 : queue.getSettings().getMaxDeliveriesPerS();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.getRouteKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeliveryRateTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @ParameterizedTest
+  @CsvSource({"10, 1, 0", "100, 1, 0", "100, 1, 3", "1000, 1, 3", "1000, 64, 3"})
+  void everySecondIsWithinTenPercentAfterAnIdlePeriod(int rate, int maxRunLength, int splitCount) {
+    setRate(rate);
+    for (int index = 1; index <= splitCount; index++) {
+      cluster.splitShard(RouteKeys.ofHash(DISPATCH, index << 30));
+    }
+    for (int round = 0; round < 10; round++) {
+      cluster.sendToKeys(DISPATCH, "k", rate, 0);
+    }
+    TestWorker worker = subscribeWorker(maxRunLength);
+    countDeliveries(worker, 1);
+    worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    worker.takeGrants().forEach(worker::commit);
+    cluster.loop.advanceMs(30_000);
+
+    assertThat(countDeliveries(subscribeWorker(maxRunLength), 4))
+        .allSatisfy(count -> assertThat(count).isBetween(rate * 9 / 10, rate * 11 / 10));
+  }
+
+  @Test
+  void oneKeyInOneOfSeveralShardsGetsTheWholeRate() {
+    setRate(200);
+    cluster.splitShard(
+        RouteKeys.ofHash(DISPATCH, 1), getRouteKey(DISPATCH, "k"), getRouteKey(DISPATCH, "k") + 1);
+    cluster.sendMessages(DISPATCH, "k", Collections.nCopies(1000, "m").toArray(String[]::new));
+
+    assertThat(countDeliveries(subscribeWorker(8), 3))
+        .allSatisfy(count -> assertThat(count).isBetween(180, 220));
+  }
+
+  @Test
+  void deliveriesWaitForTheFirstShardAndResumeWithoutABurst() {
+    setRate(100);
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1));
+    cluster.sendToKeys(DISPATCH, "k", 1000, 0);
+    cluster.getShard(DISPATCH).setReachable(false);
+    TestWorker worker = subscribeWorker(1);
+
+    assertThat(countDeliveries(worker, 2)).containsOnly(0);
+    cluster.getShard(DISPATCH).setReachable(true);
+    assertThat(countDeliveries(worker, 2))
+        .allSatisfy(count -> assertThat(count).isBetween(90, 110));
+  }
+
+  @Test
+  void removingTheLimitReleasesTheBacklog() {
+    setRate(1);
+    cluster.sendToKeys(DISPATCH, "k", 100, 0);
+    TestWorker worker = subscribeWorker(1);
+    assertThat(worker.drainMessages()).hasSize(1);
+
+    setRate(0);
+    cluster.loop.advanceMs(1000);
+
+    assertThat(worker.drainMessages()).hasSize(99);
+  }
+
+  private void setRate(int rate) {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxDeliveriesPerS(rate));
+  }
+
+  private TestWorker subscribeWorker(int maxRunLength) {
+    return cluster.subscribeWorker(
+        Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(50).setMaxRunLength(maxRunLength));
+  }
+
+  /** Returns the number of messages that {@code worker} commits in each second. */
+  private List<Integer> countDeliveries(TestWorker worker, int secondCount) {
+    List<Integer> counts = new ArrayList<>();
+    for (int second = 0; second < secondCount; second++) {
+      int count = 0;
+      for (int step = 0; step < 200; step++) {
+        count += worker.drainMessages().size();
+        cluster.loop.advanceMs(5);
+      }
+      counts.add(count);
+    }
+    return counts;
+  }
+}
