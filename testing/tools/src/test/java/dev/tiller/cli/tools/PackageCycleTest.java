@@ -1,0 +1,69 @@
+package dev.tiller.cli.tools;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.graph.Graph;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import com.google.common.io.Resources;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+
+class PackageCycleTest {
+  private static final Pattern DEPENDENCY =
+      Pattern.compile("dev\\.tiller\\.(\\S+) +-> dev\\.tiller\\.(\\S+)");
+
+  @Test
+  void onlyTheListedPackagesFormCycles() throws IOException {
+    Graph<String> dependencies = readPackageDependencies();
+    Graph<String> reversed = Graphs.transpose(dependencies);
+    Set<String> cycles = new TreeSet<>();
+    for (String name : dependencies.nodes()) {
+      Set<String> cycle = new TreeSet<>(Graphs.reachableNodes(dependencies, name));
+      cycle.retainAll(Graphs.reachableNodes(reversed, name));
+      if (cycle.size() > 1) {
+        cycles.add(String.join(" ", cycle));
+      }
+    }
+
+    assertThat(dependencies.nodes()).contains("raft", "queue.lease", "cli");
+    assertThat(cycles)
+        .as("the packages in cycles; package-cycles.txt may only shrink")
+        .containsExactlyInAnyOrderElementsOf(
+            Resources.readLines(Resources.getResource("package-cycles.txt"), UTF_8));
+  }
+
+  private static Graph<String> readPackageDependencies() {
+    List<String> arguments =
+        new ArrayList<>(List.of("-verbose:package", "-e", "dev\\.tiller\\..*"));
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      if (entry.matches(".*/(target/classes|tiller-[^/]*\\.jar)")) {
+        arguments.add(entry);
+      }
+    }
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode =
+        ToolProvider.findFirst("jdeps")
+            .orElseThrow()
+            .run(writer, writer, arguments.toArray(String[]::new));
+    assertThat(exitCode).as(output::toString).isZero();
+    MutableGraph<String> graph = GraphBuilder.directed().allowsSelfLoops(true).build();
+    DEPENDENCY
+        .matcher(output.toString())
+        .results()
+        .forEach(match -> graph.putEdge(match.group(1), match.group(2)));
+    return graph;
+  }
+}
