@@ -1,5 +1,6 @@
 package dev.tiller.cli;
 
+import dev.tiller.cli.backup.BackupCommand;
 import dev.tiller.cli.broker.BrokerCommand;
 import dev.tiller.cli.broker.EnvironmentVariables;
 import dev.tiller.cli.cluster.ClusterCommand;
@@ -50,6 +51,7 @@ public final class Tiller {
           StateCommand.class,
           ProducerCommand.class,
           ClusterCommand.class,
+          BackupCommand.class,
           TokenCommand.class);
 
   private static final String DNS_CACHE_TTL_S = "1";

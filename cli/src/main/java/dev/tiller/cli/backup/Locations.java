@@ -25,10 +25,16 @@ public final class Locations {
 
   static BackupLocation parseLocation(String text, Map<String, String> environment) {
     if (text.startsWith(BackupLocations.S3_PREFIX)) {
+      String endpoint = requireVariable(environment, "AWS_ENDPOINT_URL");
+      // The brokers write both to their audit logs.
+      if (endpoint.contains("@") || text.matches("s3://[^/]*@.*")) {
+        throw new IllegalArgumentException(
+            "AWS_ENDPOINT_URL and the S3 location must not contain credentials");
+      }
       return new BackupLocation(
           text,
           new BackupLocation.S3Access(
-              requireVariable(environment, "AWS_ENDPOINT_URL"),
+              endpoint,
               environment.getOrDefault("AWS_REGION", DEFAULT_REGION),
               requireVariable(environment, "AWS_ACCESS_KEY_ID"),
               requireVariable(environment, "AWS_SECRET_ACCESS_KEY"),

@@ -61,6 +61,15 @@ public interface AdminClient {
   CompletableFuture<BackupProgress> restoreCluster(
       List<String> brokerAddresses, RestoreOptions options, Consumer<BackupProgress> onProgress);
 
+  /**
+   * Writes a consistent backup while the cluster serves, and cancels any backup that is running.
+   *
+   * @param maxBytesPerSecond what each broker may upload, at least 1 MiB; 0 selects 64 MiB
+   * @param onProgress called every second; it must not block
+   */
+  CompletableFuture<BackupProgress> createBackup(
+      BackupLocation location, long maxBytesPerSecond, Consumer<BackupProgress> onProgress);
+
   /** Returns the controller's view of the brokers and shards. */
   CompletableFuture<ClusterStatus> getClusterStatus(boolean includeHealthyShards);
 

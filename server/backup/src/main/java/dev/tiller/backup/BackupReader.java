@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** Reads one complete backup. Methods block, and may be called from any thread. */
 public final class BackupReader {
@@ -77,11 +78,19 @@ public final class BackupReader {
     return new ShardReader(location, shard);
   }
 
-  /** Reads all rows of a shard, and throws {@link InvalidBackupException} for any damage. */
-  public void verifyShard(ShardBackup shard) throws IOException {
+  /**
+   * Reads all rows of a shard, and throws {@link InvalidBackupException} for any damage.
+   *
+   * @param onBlockRead receives the size of each block
+   */
+  public void verifyShard(ShardBackup shard, LongConsumer onBlockRead) throws IOException {
     try (ShardReader reader = openShard(shard)) {
+      long reportedBytes = 0;
       while (reader.readRow() != null) {
-        // The reader verifies each row.
+        if (reader.getReadBytes() > reportedBytes) {
+          onBlockRead.accept(reader.getReadBytes() - reportedBytes);
+          reportedBytes = reader.getReadBytes();
+        }
       }
     }
   }

@@ -108,6 +108,7 @@ public final class Broker {
                 new BackupEnvironment(
                     environment.backupExecutor(),
                     environment.backupLocations(),
+                    host.getCutSource(),
                     host.getReplicaStaging(),
                     QueueRowRewriter::new)));
     clientHeap = createClientHeap();
@@ -212,6 +213,9 @@ public final class Broker {
             identity.listenAddress(),
             environment.loops(),
             connection -> new AcceptedConnection(connection, resources, helloHandler::onHello));
+    environment
+        .meterRegistry()
+        .gauge("tiller.backup.age.seconds", agent, ControlAgent::getBackupAgeSeconds);
     agent.start();
     WaitSampler controlWaits = new WaitSampler(environment.controlLoop(), host.getWaitLog());
     environment.controlLoop().execute(() -> controlWaits.startSampling(Wait.Stage.CONTROL_LOOP));

@@ -4,6 +4,7 @@ import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.protocol.wire.BackupStatus;
 import dev.tiller.protocol.wire.BackupStorage;
+import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.S3Credentials;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,6 +29,14 @@ public final class BackupCalls {
                   .setSessionToken(access.sessionToken()));
     }
     return storage.build();
+  }
+
+  static String findLeaderAddress(ClusterReport report) {
+    return report.getBrokersList().stream()
+        .filter(broker -> broker.getBrokerId() == report.getControllerLeaderId())
+        .findFirst()
+        .orElse(report.getBrokers(0))
+        .getAddress();
   }
 
   /** Repeats {@code request}, with the backup ID of its last answer, until the work is complete. */

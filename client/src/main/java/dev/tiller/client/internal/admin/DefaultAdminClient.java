@@ -3,6 +3,7 @@ package dev.tiller.client.internal.admin;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.BrokerMetrics;
@@ -30,6 +31,7 @@ import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.CreateBackup;
 import dev.tiller.protocol.wire.DeleteQueue;
 import dev.tiller.protocol.wire.DescribeBroker;
 import dev.tiller.protocol.wire.DrainBroker;
@@ -175,6 +177,35 @@ public final class DefaultAdminClient implements AdminClient {
                 AgentRequest.newBuilder().setRestoreCluster(request.setBackupId(backupId)),
                 AgentResponse::getBackupStatus),
         onProgress);
+  }
+
+  @Override
+  public CompletableFuture<BackupProgress> createBackup(
+      BackupLocation location, long maxBytesPerSecond, Consumer<BackupProgress> onProgress) {
+    CreateBackup start =
+        CreateBackup.newBuilder()
+            .setStorage(BackupCalls.toStorage(location))
+            .setMaxBytesPerS(maxBytesPerSecond)
+            .build();
+    // Any broker can coordinate. The controller's leader is known to be running.
+    return readController(
+            ControllerRequest.newBuilder()
+                .setGetClusterStatus(GetClusterStatus.newBuilder().setOmitHealthyShards(true)),
+            response -> BackupCalls.findLeaderAddress(response.getClusterReport()))
+        .thenCompose(
+            address ->
+                BackupCalls.pollUntilComplete(
+                    "",
+                    backupId ->
+                        writeAgent(
+                            address,
+                            AgentRequest.newBuilder()
+                                .setCreateBackup(
+                                    backupId.isEmpty()
+                                        ? start
+                                        : CreateBackup.newBuilder().setBackupId(backupId).build()),
+                            AgentResponse::getBackupStatus),
+                    onProgress));
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.AgentResponse;
 import dev.tiller.protocol.wire.BrokerDescription;
+import dev.tiller.protocol.wire.CreateBackup;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LocalReplica;
@@ -46,6 +47,8 @@ final class AgentRequestHandler {
   private final MetadataSynchronizer synchronizer;
   private final BooleanSupplier isStopping;
   private final BootstrapParticipant bootstrap;
+  private final BackupCoordinator backups;
+  private final CutUploader uploader;
   private final long incarnation;
 
   AgentRequestHandler(
@@ -59,6 +62,8 @@ final class AgentRequestHandler {
     this.synchronizer = synchronizer;
     this.isStopping = isStopping;
     bootstrap = new BootstrapParticipant(context);
+    backups = new BackupCoordinator(context);
+    uploader = new CutUploader(context.environment());
     this.incarnation = incarnation;
   }
 
@@ -142,10 +147,22 @@ final class AgentRequestHandler {
         ClusterInitialization initialization = new ClusterInitialization(context, call, restore);
         runAfterAudit(call, "restore_cluster", audited.build(), initialization::start);
       }
+      case CREATE_BACKUP -> createBackup(call, request.getCreateBackup());
       case VOUCH_FOR_DISK -> vouchForDisk(call, request.getVouchForDisk());
       case DESCRIBE_BROKER -> localView.pollReplicas(reports -> describeBroker(call, reports));
       default -> throw RequestChecks.createUnknownRequestRefusal();
     }
+  }
+
+  private void createBackup(Call call, CreateBackup request) {
+    if (!request.getBackupId().isEmpty()) {
+      backups.awaitBackup(call, request.getBackupId());
+      return;
+    }
+    backups.checkRequest(request);
+    CreateBackup.Builder audited = request.toBuilder();
+    audited.getStorageBuilder().clearS3Credentials();
+    runAfterAudit(call, "create_backup", audited.build(), () -> backups.startBackup(call, request));
   }
 
   private void handleInternalRequest(Call call, InternalRequest request) {
@@ -164,6 +181,9 @@ final class AgentRequestHandler {
       case BOOTSTRAP_ORDER ->
           bootstrap.executeOrder(
               request.getBootstrapOrder(), () -> sendInternalResponse(call, response), call::fail);
+      case UPLOAD_CUT ->
+          sendInternalResponse(
+              call, response.setCutReport(uploader.handleRequest(request.getUploadCut())));
       case LOAD_BACKUP ->
           sendInternalResponse(
               call, response.setLoadProgress(bootstrap.pollLoad(request.getLoadBackup())));

@@ -177,6 +177,12 @@ public final class ControlAgent implements AutoCloseable {
     return metadata.getCluster().getRequiredVersion();
   }
 
+  /** Returns the age of the newest complete backup according to the cache, or -1 without one. */
+  public double getBackupAgeSeconds() {
+    long createdAtMs = metadata.getCluster().getLastBackupCreatedAtMs();
+    return createdAtMs == 0 ? -1 : Math.max(0, loop.getWallClockMs() - createdAtMs) / 1000.0;
+  }
+
   /** Returns a live view of the queue catalog. */
   public Catalog getCatalog() {
     return new RefreshingCatalog(metadata, synchronizer);

@@ -1,6 +1,5 @@
 package dev.tiller.controller.agent;
 
-import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.format.BackupManifest;
 import dev.tiller.backup.format.ShardBackup;
@@ -126,12 +125,10 @@ final class RestoreCoordinator {
         .environment()
         .runWhenComplete(
             backups.submitTask(
-                () -> {
-                  try (BackupLocation location =
-                      backups.locations().openLocation(request.getStorage())) {
-                    BackupReader backup = BackupReader.openBackup(location, backupId);
-                    return new Backup(backup.getManifest(), BackupCatalog.readCatalog(backup));
-                  }
+                request.getStorage(),
+                location -> {
+                  BackupReader backup = BackupReader.openBackup(location, backupId);
+                  return new Backup(backup.getManifest(), BackupCatalog.readCatalog(backup));
                 }),
             backup -> {
               try {

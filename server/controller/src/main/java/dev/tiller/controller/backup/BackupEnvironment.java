@@ -1,7 +1,10 @@
 package dev.tiller.controller.backup;
 
+import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.LocationOpener;
+import dev.tiller.protocol.wire.BackupStorage;
 import dev.tiller.shard.RowRewriter;
+import dev.tiller.shard.replica.CutSource;
 import dev.tiller.shard.replica.ReplicaStaging;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -15,14 +18,30 @@ import java.util.concurrent.Executor;
 public record BackupEnvironment(
     Executor executor,
     LocationOpener locations,
+    CutSource cuts,
     ReplicaStaging staging,
     RowRewriter.Factory rewriters) {
-  /** The shards that a broker copies at once. The executor needs one more thread for manifests. */
+  /** The shards that a broker loads at once. The executor needs one more thread for manifests. */
   public static final int CONCURRENT_TASK_COUNT = 4;
 
   /** Work that must not run on an event loop. */
   public interface BlockingTask<T> {
     T call() throws IOException;
+  }
+
+  /** Blocking work on an open location. */
+  public interface LocationTask<T> {
+    T call(BackupLocation location) throws IOException;
+  }
+
+  /** Like the other overload, with a location that is open while {@code task} runs. */
+  public <T> CompletableFuture<T> submitTask(BackupStorage storage, LocationTask<T> task) {
+    return submitTask(
+        () -> {
+          try (BackupLocation location = locations.openLocation(storage)) {
+            return task.call(location);
+          }
+        });
   }
 
   /** Runs {@code task} on the executor. Its exception fails the future, and not the broker. */

@@ -51,6 +51,7 @@ public final class RestoredMetadata {
             .mergeFrom(identity)
             .setFeatureLevel(FeatureLevel.MAX)
             .setRequiredVersion(FeatureLevel.MAX)
+            .setLastBackupCreatedAtMs(manifest.getCreatedAtMs())
             .setLastBrokerId(brokers.size())
             .setLastShardId(
                 manifest.getShardsList().stream()

@@ -44,6 +44,13 @@ final class CutRounds {
     store.runWhenDurable(() -> startRound(call, cutNumber));
   }
 
+  /** Stores the time of a complete backup, unless a later one is known. */
+  void recordBackup(long createdAtMs) {
+    if (createdAtMs > metadata.getCluster().getLastBackupCreatedAtMs()) {
+      store.putCluster(metadata.getCluster().toBuilder().setLastBackupCreatedAtMs(createdAtMs));
+    }
+  }
+
   private void startRound(Call call, long cutNumber) {
     if (current != null) {
       failRound(current, FailureCode.CONFLICT, "a later backup has replaced this one");

@@ -202,6 +202,7 @@ final class RequestDispatcher {
               request.getJoinCluster().getAddress(),
               call.getRequest().getTicket(),
               () -> administration.addBroker(request.getJoinCluster()));
+      case RECORD_BACKUP_CREATED_AT_MS -> cuts.recordBackup(request.getRecordBackupCreatedAtMs());
       case FETCH_METADATA ->
           result.setMetadataPage(
               metadata.createPage(

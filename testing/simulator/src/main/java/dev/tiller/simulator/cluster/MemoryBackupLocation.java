@@ -14,14 +14,26 @@ import java.util.TreeMap;
 /** The backup location of a simulation, whichever one a request names. */
 public final class MemoryBackupLocation implements BackupLocation {
   private final NavigableMap<String, byte[]> files = new TreeMap<>();
+  private String failingPathPart = "";
+  private int failureCount;
 
   /** Returns the committed files by path, which a test may change. */
   public NavigableMap<String, byte[]> getFiles() {
     return files;
   }
 
+  /** Makes the next {@code count} files fail whose paths contain {@code pathPart}. */
+  public void failWrites(String pathPart, int count) {
+    failingPathPart = pathPart;
+    failureCount = count;
+  }
+
   @Override
-  public FileUpload createFile(String path) {
+  public FileUpload createFile(String path) throws IOException {
+    if (failureCount > 0 && path.contains(failingPathPart)) {
+      failureCount--;
+      throw new IOException("simulated failure of " + path);
+    }
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     return new FileUpload() {
       @Override

@@ -114,6 +114,11 @@ public final class SimulatedCluster {
     return getAdmin().restoreCluster(seedAddresses, options, progress -> {});
   }
 
+  /** Starts a backup to {@link #getBackups}. */
+  public CompletableFuture<BackupProgress> createBackup() {
+    return getAdmin().createBackup(BACKUP_LOCATION, 0, progress -> {});
+  }
+
   public MemoryBackupLocation getBackups() {
     return shared.backups();
   }

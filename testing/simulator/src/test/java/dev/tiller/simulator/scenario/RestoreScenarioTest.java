@@ -6,10 +6,6 @@ import static dev.tiller.simulator.scenario.Pipeline.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tiller.backup.BackupIds;
-import dev.tiller.backup.BackupWriter;
-import dev.tiller.backup.ShardWriter;
-import dev.tiller.backup.format.ShardBackup;
 import dev.tiller.client.AnonymousSession;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ErrorCode;
@@ -23,15 +19,8 @@ import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.RestoreOptions;
-import dev.tiller.shard.KeyRange;
-import dev.tiller.shard.Row;
-import dev.tiller.shard.RowKey;
-import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
-import dev.tiller.storage.checkpoint.KeyValue;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +44,7 @@ class RestoreScenarioTest {
   void restoresShardsAndEffectsOnAnyNumberOfBrokers(Pipeline source) {
     Map<String, String> expectedStates = source.saveOnManyKeys(20);
     source.awaitResult(source.getAdmin().splitShard(source.findShard(INPUT).shardId()));
+    source.runForMs(4000);
     source.saveMessage(createMessage("delayed", "d").withDelay(Duration.ofSeconds(5)));
     expectedStates.put("delayed", "d");
     createBackup(source);
@@ -333,39 +323,7 @@ class RestoreScenarioTest {
         .toList();
   }
 
-  /** Copies the first broker's checkpoints, and returns the backup's ID. */
   private static String createBackup(Pipeline source) {
-    source.runForMs(4000);
-    SimulatedBroker broker = source.listBrokers().get(0);
-    long nowMs = broker.getLoops().get(0).getWallClockMs();
-    BackupWriter backup =
-        new BackupWriter(source.getCluster().getBackups(), BackupIds.createId(nowMs, 0));
-    ClusterStatus status = getStatus(source);
-    List<ShardBackup> shards = new ArrayList<>();
-    try {
-      for (ClusterStatus.Shard shard : status.shards()) {
-        KeyRange range = new KeyRange(shard.startKey(), shard.endKey());
-        try (ShardWriter writer = backup.createShardWriter(shard.shardId(), range, 0)) {
-          for (int table = 1; table <= RowKey.MAX_TABLE; table++) {
-            for (KeyValue row :
-                broker
-                    .getDisk()
-                    .getStore()
-                    .scan(
-                        RowKeys.encodeBound(table, range.start()),
-                        RowKeys.encodeBound(table, range.end()),
-                        Integer.MAX_VALUE,
-                        Long.MAX_VALUE)
-                    .rows()) {
-              writer.writeRow(new Row(RowKeys.decodeKey(row.key()), row.value()));
-            }
-          }
-          shards.add(writer.commit());
-        }
-      }
-      return backup.writeManifest(status.clusterId(), nowMs, 4, shards).getBackupId();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return source.awaitResult(source.getCluster().createBackup()).backupId();
   }
 }

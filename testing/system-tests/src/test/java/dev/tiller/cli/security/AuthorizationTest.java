@@ -12,6 +12,7 @@ import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.MessageAdmin;
@@ -21,12 +22,15 @@ import dev.tiller.client.admin.QueueOrder;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.client.admin.RankedQueue;
 import dev.tiller.client.admin.RankingQuery;
+import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TokenGrant;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 @UsesSecuredCluster
 class AuthorizationTest {
@@ -206,6 +210,20 @@ class AuthorizationTest {
   }
 
   @Test
+  void backupNeedsAdminRightOnAllQueues(@TempDir Path directory) {
+    BackupLocation location = BackupLocation.ofDirectory(directory.toString());
+    try (TillerClient client =
+        secured.connectClient(
+            new TokenGrant(queue, false, false, true),
+            new TokenGrant("", true, true, false, true))) {
+      client.getAdminClient().getClusterStatus(false).join();
+
+      assertDenied(client.getAdminClient().createBackup(location, 0, progress -> {}));
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void clusterAdministrationNeedsAdminRightOnAllQueues() {
     String address = secured.cluster().getBroker(0).getAddress();
     BrokerDescription broker = root.getAdminClient().describeBroker(address).join();
@@ -214,6 +232,11 @@ class AuthorizationTest {
             new TokenGrant(queue, false, false, true), new TokenGrant("", true, true, false))) {
       AdminClient admin = client.getAdminClient();
       assertDenied(admin.initCluster(List.of(address), ClusterOptions.DEFAULT));
+      assertDenied(
+          admin.restoreCluster(
+              List.of(address),
+              RestoreOptions.of(BackupLocation.ofDirectory("/backups")),
+              progress -> {}));
       assertDenied(admin.getClusterStatus(false));
       assertDenied(admin.setControllerReplicaCount(1));
       assertDenied(admin.setBalancingEnabled(false));

@@ -1,0 +1,175 @@
+package dev.tiller.backup.s3;
+
+import dev.tiller.backup.BackupLocation;
+import dev.tiller.backup.FileUpload;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** Stores backups under a prefix of a bucket. The client retries requests that fail transiently. */
+final class S3Location implements BackupLocation {
+  private static final int FIRST_PART_BYTES = 8 << 20;
+
+  /** S3 allows 10,000 parts, so a file can have 290 GiB. */
+  private static final int PARTS_PER_DOUBLING = 2500;
+
+  private final S3Client client;
+  private final String bucket;
+  private final String prefix;
+
+  /** Takes ownership of {@code client}. The {@code prefix} is empty or ends with a slash. */
+  S3Location(S3Client client, String bucket, String prefix) {
+    this.client = client;
+    this.bucket = bucket;
+    this.prefix = prefix;
+  }
+
+  @Override
+  public FileUpload createFile(String path) {
+    return new Upload(prefix + path);
+  }
+
+  @Override
+  public InputStream openFile(String path) throws IOException {
+    return callServer(() -> client.getObject(request -> request.bucket(bucket).key(prefix + path)));
+  }
+
+  @Override
+  public List<String> listDirectories() throws IOException {
+    return callServer(
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(prefix).delimiter("/"))
+                .commonPrefixes()
+                .stream()
+                .map(
+                    entry -> entry.prefix().substring(prefix.length(), entry.prefix().length() - 1))
+                .toList());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  @Override
+  public String toString() {
+    return ("s3://" + bucket + "/" + prefix).replaceFirst("/$", "");
+  }
+
+  private <T> T callServer(Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (NoSuchKeyException e) {
+      throw new NoSuchFileException(toString(), null, e.getMessage());
+    } catch (SdkException e) {
+      throw new IOException(this + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Sends a small file in one request, and a larger one in parts. */
+  private final class Upload implements FileUpload {
+    private final String key;
+    private final List<CompletedPart> parts = new ArrayList<>();
+    private byte[] buffer = {};
+    private int bufferedBytes;
+    private @Nullable String uploadId;
+
+    Upload(String key) {
+      this.key = key;
+    }
+
+    @Override
+    public void write(byte[] bytes, int length) throws IOException {
+      for (int offset = 0; offset < length; ) {
+        int partBytes = FIRST_PART_BYTES << (parts.size() / PARTS_PER_DOUBLING);
+        if (bufferedBytes == partBytes) {
+          uploadPart();
+          continue;
+        }
+        int count = Math.min(length - offset, partBytes - bufferedBytes);
+        if (buffer.length < bufferedBytes + count) {
+          buffer = Arrays.copyOf(buffer, Math.min(partBytes, 2 * (bufferedBytes + count)));
+        }
+        System.arraycopy(bytes, offset, buffer, bufferedBytes, count);
+        bufferedBytes += count;
+        offset += count;
+      }
+    }
+
+    @Override
+    public void commit() throws IOException {
+      if (uploadId == null) {
+        callServer(
+            () -> client.putObject(request -> request.bucket(bucket).key(key), createBody()));
+        return;
+      }
+      uploadPart();
+      callServer(
+          () ->
+              client.completeMultipartUpload(
+                  request ->
+                      request
+                          .bucket(bucket)
+                          .key(key)
+                          .uploadId(uploadId)
+                          .multipartUpload(upload -> upload.parts(parts))));
+      uploadId = null;
+    }
+
+    @Override
+    public void close() throws IOException {
+      String abortedId = uploadId;
+      uploadId = null;
+      if (abortedId != null) {
+        callServer(
+            () ->
+                client.abortMultipartUpload(
+                    request -> request.bucket(bucket).key(key).uploadId(abortedId)));
+      }
+    }
+
+    private void uploadPart() throws IOException {
+      if (uploadId == null) {
+        uploadId =
+            callServer(
+                    () -> client.createMultipartUpload(request -> request.bucket(bucket).key(key)))
+                .uploadId();
+      }
+      int partNumber = parts.size() + 1;
+      String entityTag =
+          callServer(
+                  () ->
+                      client.uploadPart(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .key(key)
+                                  .uploadId(uploadId)
+                                  .partNumber(partNumber),
+                          createBody()))
+              .eTag();
+      parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+      bufferedBytes = 0;
+    }
+
+    private RequestBody createBody() {
+      return RequestBody.fromContentProvider(
+          () -> new ByteArrayInputStream(buffer, 0, bufferedBytes),
+          bufferedBytes,
+          "application/octet-stream");
+    }
+  }
+}
