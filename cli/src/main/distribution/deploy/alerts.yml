@@ -23,6 +23,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 12 GiB of free disk space, or will have none within an hour."
 
+      # Set the limit to a few backup intervals. The age is -1 until the first backup.
+      - alert: TillerBackupOverdue
+        expr: >-
+          min by (job) (tiller_backup_age_seconds >= 0) > 26 * 3600
+          or max by (job) (tiller_backup_age_seconds) < 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has no backup from the last day. See docs/backup.md.
+
       - alert: TillerDiskDamaged
         expr: >-
           tiller_replication_stores_damaged + tiller_replication_stores_replaced_total

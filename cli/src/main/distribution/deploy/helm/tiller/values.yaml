@@ -29,6 +29,18 @@ resources:
 # The longest time that a terminating broker waits until it is safe to stop.
 stopTimeoutSeconds: 3600
 
+backup:
+  # An s3:// URL, to which a CronJob writes backups. Empty for none.
+  to: ""
+  schedule: "0 * * * *"
+  # What each broker uploads per second.
+  maxRate: 64MiB
+  # An s3:// URL from which `helm install` forms the cluster, and a backup there other than the newest.
+  restoreFrom: ""
+  restoreBackupId: ""
+  # For both: a Secret with AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and, if needed, AWS_REGION.
+  secretName: ""
+
 # Tuning settings by name, as in `store.cache-bytes: 512MiB`.
 settings: {}
 

@@ -26,7 +26,7 @@ app.kubernetes.io/component: broker
 {{- end }}
 {{- end }}
 
-{{/* What the pods of the brokers and of the initialization job have in common. */}}
+{{/* What the pods of the brokers and of the jobs have in common. */}}
 {{- define "tiller.podSettings" -}}
 {{- if eq (empty .Values.security.secretName) (not .Values.security.insecure) }}
 {{- fail "set exactly one of security.secretName and security.insecure" }}
@@ -55,4 +55,26 @@ image: {{ required "set image to an image built from deploy/Dockerfile" .Values.
 securityContext:
   allowPrivilegeEscalation: false
   capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/* Gives a job's container the root token. */}}
+{{- define "tiller.jobCredentials" -}}
+{{- with .Values.security.secretName -}}
+env:
+  - {name: TILLER_TLS_CA, value: /etc/tiller/security/ca.pem}
+  - name: TILLER_TOKEN
+    valueFrom:
+      secretKeyRef: {name: {{ quote . }}, key: root.token}
+volumeMounts:
+  - {name: security, mountPath: /etc/tiller/security, readOnly: true}
+{{- end }}
+{{- end }}
+
+{{/* Gives a job's container access to `url`. The brokers share no directory. */}}
+{{- define "tiller.backupCredentials" -}}
+{{- if not (hasPrefix "s3://" .url) }}
+{{- fail "backup.to and backup.restoreFrom must start with s3://" }}
+{{- end -}}
+envFrom:
+  - secretRef: {name: {{ required "set backup.secretName" .secretName | quote }}}
 {{- end }}

@@ -14,6 +14,23 @@ spec:
         - name: init
           {{- include "tiller.containerSettings" . | nindent 10 }}
           {{- $addresses := include "tiller.brokerAddresses" (dict "root" . "count" .Values.brokerCount) }}
+          {{- if (.Values.backup).restoreFrom }}
+          command:
+            - tiller
+            - cluster
+            - init
+            - --timeout=2m
+            - --bootstrap={{ $addresses }}
+            - {{ print "--restore-from=" .Values.backup.restoreFrom | quote }}
+            {{- with .Values.backup.restoreBackupId }}
+            - {{ print "--backup-id=" . | quote }}
+            {{- end }}
+            {{- if eq (int .Values.brokerCount) 1 }}
+            - --replicas=1
+            {{- end }}
+            - {{ $addresses }}
+          {{- include "tiller.backupCredentials" (dict "url" .Values.backup.restoreFrom "secretName" .Values.backup.secretName) | nindent 10 }}
+          {{- else }}
           # Retained volumes can hold a cluster that was formed with another brokerCount.
           command:
             - sh
@@ -27,13 +44,6 @@ spec:
                 *CONFLICT*"already belongs to cluster"*) exec tiller cluster status --timeout=2m ;;
               esac
               exit $exit_code
-          {{- with .Values.security.secretName }}
-          env:
-            - {name: TILLER_TLS_CA, value: /etc/tiller/security/ca.pem}
-            - name: TILLER_TOKEN
-              valueFrom:
-                secretKeyRef: {name: {{ quote . }}, key: root.token}
-          volumeMounts:
-            - {name: security, mountPath: /etc/tiller/security, readOnly: true}
           {{- end }}
+          {{- include "tiller.jobCredentials" . | nindent 10 }}
 {{- end }}

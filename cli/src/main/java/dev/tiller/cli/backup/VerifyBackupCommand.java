@@ -53,16 +53,16 @@ final class VerifyBackupCommand extends LocationCommand {
                 summary.backupId(), Table.formatSize(backup.getSizeBytes()), summary.shardCount()));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The completion service returns each future.
   private void verifyShards(BackupReader backup, CompletionService<ShardBackup> tasks)
       throws ExecutionException, InterruptedException {
     AtomicLong verifiedBytes = new AtomicLong();
     for (ShardBackup shard : backup.getManifest().getShardsList()) {
-      Future<ShardBackup> unused =
-          tasks.submit(
-              () -> {
-                backup.verifyShard(shard, verifiedBytes::addAndGet);
-                return shard;
-              });
+      tasks.submit(
+          () -> {
+            backup.verifyShard(shard, verifiedBytes::addAndGet);
+            return shard;
+          });
     }
     long nextReportNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(PROGRESS_INTERVAL_S);
     for (int pendingCount = backup.getManifest().getShardsCount(); pendingCount > 0; ) {
