@@ -8,13 +8,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.Message;
+import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** All disks are restored from copies that precede a lease. */
 class RollbackScenarioTest {
+  @Test
+  void shardOfASingleBrokerStopsLikewise() {
+    Pipeline pipeline = Pipeline.createSizedPipelines(1, Map.of()).findFirst().orElseThrow();
+    AdminClient admin = pipeline.getAdmin();
+    int higherQueueId =
+        Math.max(
+            pipeline.awaitResult(admin.getQueue(INPUT)).id(),
+            pipeline.awaitResult(admin.getQueue(OUTPUT)).id());
+    pipeline.awaitResult(
+        admin.splitShard(
+            pipeline.findShard(INPUT).shardId(), RouteKeys.getQueueStart(higherQueueId)));
+    pipeline.runForMs(5000);
+
+    shardStopsDurablyAndTheOthersContinue(pipeline);
+  }
+
   @ScenarioTest
   void shardStopsDurablyAndTheOthersContinue(Pipeline pipeline) {
     int shardId = pipeline.findShard(INPUT).shardId();
