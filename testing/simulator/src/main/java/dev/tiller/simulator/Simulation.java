@@ -86,6 +86,7 @@ public final class Simulation {
       inspector.awaitEqualReplicas();
       workload.checkRevocation();
       inspector.awaitReleasedBuffers();
+      workload.verifyBackups();
     } catch (AssertionError failure) {
       cluster.getScheduler().writeTrace(inspector::describeReplicas);
       throw failure;

@@ -32,6 +32,8 @@ class SimulationTest {
             "client.purge-and-send.OK",
             "client.recreate-deleted.OK",
             "client.move-to-deleted.OK",
+            "backup.restored",
+            "operator.upgrade",
             "broker.quarantine",
             "client.commit.LEASE_EXPIRED",
             "client.deletion.OK",

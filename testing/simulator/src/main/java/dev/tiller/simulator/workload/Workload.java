@@ -36,6 +36,7 @@ public final class Workload {
   private final RevocationActor revocation;
   private final boolean usesStateTtl;
   private @Nullable IdempotentActor idempotentActor;
+  private @Nullable BackupActor backupActor;
   private final List<DrainedActor> drainedActors = new ArrayList<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
 
@@ -85,6 +86,10 @@ public final class Workload {
     startSometimes(() -> new TimerActor(cluster, traffic));
     startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new DeliveryRateActor(traffic, createOperatorClient()));
+    if (scheduler.drawChance(0.25)) {
+      backupActor = new BackupActor(cluster, traffic, createOperatorClient());
+      backupActor.startSteps();
+    }
     revocation.startSteps();
     operator.startSteps();
     for (int number = 1; number <= CLIENT_COUNT; number++) {
@@ -140,6 +145,9 @@ public final class Workload {
       throw new AssertionError("no progress: " + problem);
     }
     traffic.stopSteps();
+    if (backupActor != null) {
+      backupActor.verifyOriginal();
+    }
     removals.checkDrainedQueue();
     if (idempotentActor != null) {
       idempotentActor.checkRefusals();
@@ -166,6 +174,15 @@ public final class Workload {
       }
       drainedActors.add(actor);
       actor.startSteps();
+    }
+  }
+
+  /** Restores backups of the run, if it took any. This ends the checks of the original cluster. */
+  public void verifyBackups() {
+    if (backupActor != null) {
+      // The monitor would take a restored shard's log for a second history.
+      cluster.getNetwork().setReplicationListener(frame -> {});
+      backupActor.verifyBackups();
     }
   }
 
