@@ -4,6 +4,7 @@ import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.DestructiveCommand;
 import dev.tiller.cli.common.Table;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import java.util.ArrayList;
@@ -19,13 +20,16 @@ import picocli.CommandLine.Parameters;
 /** The {@code tiller token} commands. */
 @Command(
     name = "token",
-    description = "Create, list and revoke access tokens.",
+    description = "Create, list, rotate and revoke access tokens.",
     subcommands = {
       TokenCommand.CreateCommand.class,
       TokenCommand.ListCommand.class,
+      TokenCommand.RotateCommand.class,
       TokenCommand.RevokeCommand.class
     })
 public final class TokenCommand {
+  private record Created(String name, String secret) {}
+
   private TokenCommand() {}
 
   @Command(
@@ -39,7 +43,6 @@ public final class TokenCommand {
         "  tiller token create on-call --admin '*'"
       })
   static final class CreateCommand extends ClientCommand {
-    private record Created(String name, String secret) {}
 
     @Parameters(paramLabel = "NAME", description = "The name of the token.")
     private String name = "";
@@ -105,7 +108,8 @@ public final class TokenCommand {
     @Override
     protected void runCommand(TillerClient client) {
       List<TokenInfo> tokens = client.getAdminClient().listTokens().join();
-      Table table = new Table().addRow("NAME", "CREATED", "READ", "SEND", "CONSUME", "ADMIN");
+      Table table =
+          new Table().addRow("NAME", "CREATED", "READ", "SEND", "CONSUME", "ADMIN", "SECRETS");
       for (TokenInfo token : tokens) {
         table.addRow(
             token.name(),
@@ -113,7 +117,8 @@ public final class TokenCommand {
             formatPrefixes(token, TokenGrant::read),
             formatPrefixes(token, TokenGrant::send),
             formatPrefixes(token, TokenGrant::consume),
-            formatPrefixes(token, TokenGrant::admin));
+            formatPrefixes(token, TokenGrant::admin),
+            token.rotating() ? 2 : 1);
       }
       printResult(Map.of("tokens", tokens), table);
     }
@@ -123,6 +128,47 @@ public final class TokenCommand {
           .filter(hasRight)
           .map(grant -> grant.queuePrefix() + "*")
           .collect(Collectors.joining(","));
+    }
+  }
+
+  @Command(
+      name = "rotate",
+      description = {
+        "Give a token a second secret and print it.",
+        "Both are valid until the rotation is finished or cancelled."
+      },
+      footer = {
+        "  tiller token rotate dispatcher > token.txt",
+        "  tiller token rotate dispatcher --finish"
+      })
+  static final class RotateCommand extends DestructiveCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the token.")
+    private String name = "";
+
+    @Option(names = "--finish", description = "Revoke the older secret.")
+    private boolean finish;
+
+    @Option(names = "--cancel", description = "Revoke the newer secret.")
+    private boolean cancel;
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      AdminClient admin = client.getAdminClient();
+      if (finish && cancel) {
+        throw createUsageError("--finish and --cancel are mutually exclusive");
+      }
+      if (finish || cancel) {
+        requireConfirmation(
+            "Every client that uses the %s secret of token %s will be refused."
+                .formatted(finish ? "older" : "newer", name));
+        (finish ? admin.finishTokenRotation(name) : admin.cancelTokenRotation(name)).join();
+        printResult(Map.of("name", name, "rotating", false), "Token " + name + " has one secret.");
+      } else {
+        String secret = admin.rotateToken(name).join();
+        printResult(new Created(name, secret), secret);
+        printNotice(
+            "Once all clients have this secret, run: tiller token rotate " + name + " --finish");
+      }
     }
   }
 

@@ -138,7 +138,19 @@ public interface AdminClient {
   /** Creates an access token and returns its secret, of which the cluster stores only a hash. */
   CompletableFuture<String> createToken(String name, List<TokenGrant> grants);
 
-  /** Revokes an access token. */
+  /**
+   * Starts to rotate a token, and returns its new secret. Both secrets are valid until the rotation
+   * is finished or cancelled. It fails with {@code CONFLICT} if the token already has two.
+   */
+  CompletableFuture<String> rotateToken(String name);
+
+  /** Revokes the older secret of a token, if it has two. */
+  CompletableFuture<Void> finishTokenRotation(String name);
+
+  /** Revokes the newer secret of a token, if it has two. */
+  CompletableFuture<Void> cancelTokenRotation(String name);
+
+  /** Revokes an access token with all its secrets. */
   CompletableFuture<Void> revokeToken(String name);
 
   /** Lists the access tokens. */

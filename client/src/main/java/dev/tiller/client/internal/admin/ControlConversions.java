@@ -196,7 +196,11 @@ final class ControlConversions {
                         grant.getAdmin(),
                         grant.getRead()))
             .toList();
-    return new TokenInfo(entry.getName(), grants, Instant.ofEpochMilli(entry.getCreatedAtMs()));
+    return new TokenInfo(
+        entry.getName(),
+        grants,
+        Instant.ofEpochMilli(entry.getCreatedAtMs()),
+        entry.hasOlderSecretId());
   }
 
   private static ClusterStatus.Broker toBroker(BrokerReport report) {

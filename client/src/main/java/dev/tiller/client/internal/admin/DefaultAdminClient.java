@@ -22,7 +22,6 @@ import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AgentRequest;
@@ -39,29 +38,26 @@ import dev.tiller.protocol.wire.GetClusterStatus;
 import dev.tiller.protocol.wire.GetMetrics;
 import dev.tiller.protocol.wire.GetQueue;
 import dev.tiller.protocol.wire.GetRouting;
-import dev.tiller.protocol.wire.GetToken;
 import dev.tiller.protocol.wire.InitCluster;
 import dev.tiller.protocol.wire.ListQueues;
-import dev.tiller.protocol.wire.ListTokens;
 import dev.tiller.protocol.wire.MoveReplica;
 import dev.tiller.protocol.wire.PutQueue;
 import dev.tiller.protocol.wire.RemoveBroker;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.RestoreCluster;
-import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.UpgradeCluster;
 import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.protocol.wire.WaitReport;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps each administrative call to requests to the controller or to one broker. */
@@ -69,12 +65,14 @@ public final class DefaultAdminClient implements AdminClient {
   private final ClientContext context;
   private final MessageAdmin messageAdmin;
   private final ProducerAdmin producerAdmin;
+  private final TokenRequests tokens;
 
   /** Creates the administrative view of a client. */
   public DefaultAdminClient(ClientContext context) {
     this.context = context;
     messageAdmin = new DefaultMessageAdmin(context);
     producerAdmin = new DefaultProducerAdmin(context);
+    tokens = new TokenRequests(context, this);
   }
 
   @Override
@@ -376,47 +374,32 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<String> createToken(String name, List<TokenGrant> grants) {
-    String secret = TokenSecrets.generateSecret();
-    return writeController(
-        ControllerRequest.newBuilder()
-            .setCreateToken(ControlConversions.toCreateToken(name, secret, grants)),
-        response -> secret);
+    return tokens.createToken(name, grants);
+  }
+
+  @Override
+  public CompletableFuture<String> rotateToken(String name) {
+    return tokens.rotateToken(name);
+  }
+
+  @Override
+  public CompletableFuture<Void> finishTokenRotation(String name) {
+    return tokens.finishTokenRotation(name);
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelTokenRotation(String name) {
+    return tokens.cancelTokenRotation(name);
   }
 
   @Override
   public CompletableFuture<Void> revokeToken(String name) {
-    return writeAfterRead(
-        ControllerRequest.newBuilder().setGetToken(GetToken.newBuilder().setName(name)),
-        response ->
-            ControllerRequest.newBuilder()
-                .setRevokeToken(
-                    RevokeToken.newBuilder()
-                        .setName(name)
-                        .setTokenId(response.getToken().getTokenId())),
-        () -> {});
+    return tokens.revokeToken(name);
   }
 
   @Override
   public CompletableFuture<List<TokenInfo>> listTokens() {
-    return ClientCall.start(context, operation -> readTokenPage(operation, new ArrayList<>()));
-  }
-
-  private static void readTokenPage(ClientCall<List<TokenInfo>> operation, List<TokenInfo> tokens) {
-    String afterName = tokens.isEmpty() ? "" : tokens.get(tokens.size() - 1).name();
-    operation.restartTimeout();
-    callController(
-        operation,
-        ControllerRequest.newBuilder()
-            .setListTokens(ListTokens.newBuilder().setAfterName(afterName)),
-        operation.afterRead(
-            response -> {
-              tokens.addAll(ControlConversions.toTokenInfos(response.getController()));
-              if (response.getController().getTokenList().getHasMore()) {
-                readTokenPage(operation, tokens);
-              } else {
-                operation.complete(List.copyOf(tokens));
-              }
-            }));
+    return tokens.listTokens();
   }
 
   private CompletableFuture<QueueInfo> writeQueue(
@@ -443,25 +426,41 @@ public final class DefaultAdminClient implements AdminClient {
    * Reads the identity of an object and names it in the write, so that a retry or a delayed
    * duplicate of the write cannot affect the object's successor.
    */
-  private CompletableFuture<Void> writeAfterRead(
+  CompletableFuture<Void> writeAfterRead(
       ControllerRequest.Builder readRequest,
       Function<ControllerResponse, ControllerRequest.Builder> writeRequestFactory,
       Runnable onWritten) {
+    return writeAfterRead(
+        FeatureLevel.V3,
+        "",
+        readRequest,
+        writeRequestFactory,
+        () -> {
+          onWritten.run();
+          return null;
+        });
+  }
+
+  <T> CompletableFuture<T> writeAfterRead(
+      int featureLevel,
+      String feature,
+      ControllerRequest.Builder readRequest,
+      Function<ControllerResponse, ControllerRequest.Builder> writeRequestFactory,
+      Supplier<@Nullable T> resultFactory) {
     return ClientCall.start(
         context,
         operation -> {
-          Consumer<Response> complete =
-              response -> {
-                onWritten.run();
-                operation.complete(null);
-              };
+          Consumer<Response> complete = response -> operation.complete(resultFactory.get());
           Consumer<Response> write =
               response ->
                   callController(
                       operation,
                       writeRequestFactory.apply(response.getController()),
                       operation.afterWrite(complete));
-          callController(operation, readRequest, operation.afterRead(write));
+          operation.requireFeatureLevel(
+              featureLevel,
+              feature,
+              () -> callController(operation, readRequest, operation.afterRead(write)));
         });
   }
 
@@ -547,7 +546,7 @@ public final class DefaultAdminClient implements AdminClient {
         callback);
   }
 
-  private static void callController(
+  static void callController(
       ClientCall<?> operation,
       ControllerRequest.Builder request,
       RetryingRequest.Callback callback) {

@@ -15,8 +15,10 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.RowKey;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -65,7 +67,7 @@ public final class ClusterMetadata implements Catalog {
 
   private final NavigableMap<String, QueueRecord> queuesByName = new ConcurrentSkipListMap<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
-  private final NavigableMap<String, TokenRecord> tokensByName = new TreeMap<>();
+  private final NavigableMap<String, List<TokenRecord>> tokensByName = new TreeMap<>();
   private final NavigableSet<Integer> stateTtlQueueIds = new ConcurrentSkipListSet<>();
   private final NavigableSet<Integer> messageTtlQueueIds = new ConcurrentSkipListSet<>();
   private final AtomicLong deletionCount = new AtomicLong();
@@ -301,8 +303,8 @@ public final class ClusterMetadata implements Catalog {
     return deletionCount.get();
   }
 
-  /** Returns the tokens by name. */
-  public NavigableMap<String, TokenRecord> getTokens() {
+  /** Returns the one or two secrets of each token by its name, the older one first. */
+  public NavigableMap<String, List<TokenRecord>> getTokens() {
     return Collections.unmodifiableNavigableMap(tokensByName);
   }
 
@@ -387,7 +389,11 @@ public final class ClusterMetadata implements Catalog {
       case TOKEN -> {
         TokenRecord token = record.getToken();
         tokensByHash.put(token.getSecretHash(), token);
-        tokensByName.put(token.getEntry().getName(), token);
+        List<TokenRecord> secrets =
+            tokensByName.computeIfAbsent(token.getEntry().getName(), name -> new ArrayList<>(1));
+        secrets.removeIf(secret -> secret.getSecretHash().equals(token.getSecretHash()));
+        secrets.add(token);
+        secrets.sort(Comparator.comparingLong(secret -> secret.getEntry().getSecretId()));
       }
       case CLUSTER, BODY_NOT_SET -> {}
     }
@@ -409,7 +415,10 @@ public final class ClusterMetadata implements Catalog {
       }
       case TOKEN -> {
         tokensByHash.remove(record.getToken().getSecretHash());
-        tokensByName.remove(record.getToken().getEntry().getName());
+        tokensByName.computeIfPresent(
+            record.getToken().getEntry().getName(),
+            (name, secrets) ->
+                secrets.remove(record.getToken()) && secrets.isEmpty() ? null : secrets);
       }
       case CLUSTER, SHARD, BODY_NOT_SET ->
           throw new IllegalStateException(

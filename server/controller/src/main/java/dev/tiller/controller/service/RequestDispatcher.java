@@ -96,7 +96,7 @@ final class RequestDispatcher {
         logChange(call.getPrincipal(), request);
       }
       Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
-      if (request.hasDeleteQueue() || request.hasRevokeToken()) {
+      if (request.hasDeleteQueue() || request.hasRevokeToken() || request.hasRevokeTokenSecret()) {
         confirmVersion(metadata.getLastDeletionVersion(), call, respond);
       } else if (request.hasUpgradeCluster()) {
         rows.afterCommit(
@@ -122,9 +122,11 @@ final class RequestDispatcher {
         rows,
         principal,
         body.getName(),
-        request.hasCreateToken()
-            ? request.getCreateToken().toBuilder().clearSecretHash()
-            : (Message) request.getField(body));
+        switch (request.getBodyCase()) {
+          case CREATE_TOKEN -> request.getCreateToken().toBuilder().clearSecretHash();
+          case ADD_TOKEN_SECRET -> request.getAddTokenSecret().toBuilder().clearSecretHash();
+          default -> (Message) request.getField(body);
+        });
   }
 
   private void confirmVersion(long version, Call call, Runnable onConfirmed) {
@@ -180,6 +182,8 @@ final class RequestDispatcher {
       case CREATE_TOKEN -> tokens.createToken(request.getCreateToken());
       case GET_TOKEN -> response.setToken(tokens.getToken(request.getGetToken().getName()));
       case REVOKE_TOKEN -> tokens.revokeToken(request.getRevokeToken());
+      case ADD_TOKEN_SECRET -> tokens.addSecret(request.getAddTokenSecret());
+      case REVOKE_TOKEN_SECRET -> tokens.revokeSecret(request.getRevokeTokenSecret());
       case LIST_TOKENS -> response.setTokenList(tokens.listTokens(request.getListTokens()));
       default -> throw RequestChecks.createUnknownRequestRefusal();
     }

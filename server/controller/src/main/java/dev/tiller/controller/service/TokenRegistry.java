@@ -5,19 +5,23 @@ import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.TokenRecord;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.AddTokenSecret;
 import dev.tiller.protocol.wire.CreateToken;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ListTokens;
 import dev.tiller.protocol.wire.RevokeToken;
+import dev.tiller.protocol.wire.RevokeTokenSecret;
 import dev.tiller.protocol.wire.TokenEntry;
 import dev.tiller.protocol.wire.TokenGrant;
 import dev.tiller.protocol.wire.TokenList;
 import dev.tiller.transport.EventLoop;
 import java.util.Iterator;
+import java.util.List;
 
-/** Creates, revokes and lists access tokens. Owned by the shard's loop. */
+/** Creates, rotates, revokes and lists access tokens. Owned by the shard's loop. */
 final class TokenRegistry {
   private static final int MAX_TOKEN_COUNT = 10_000;
   private static final int MAX_GRANTS_PER_TOKEN = 32;
@@ -39,8 +43,9 @@ final class TokenRegistry {
 
   void createToken(CreateToken request) {
     checkRequest(request);
-    TokenRecord existing = metadata.getTokens().get(request.getName());
-    if (existing != null) {
+    List<TokenRecord> secrets = metadata.getTokens().get(request.getName());
+    if (secrets != null) {
+      TokenRecord existing = secrets.get(0);
       if (existing.getSecretHash().equals(request.getSecretHash())
           && existing.getEntry().getGrantsList().equals(request.getGrantsList())) {
         return;
@@ -59,8 +64,51 @@ final class TokenRegistry {
             .addAllGrants(request.getGrantsList())
             .setCreatedAtMs(loop.getWallClockMs())
             .setTokenId(metadata.getVersion() + 1);
+    putSecret(request.getSecretHash(), entry);
+  }
+
+  void addSecret(AddTokenSecret request) {
+    RefusalException.throwIfPresent(
+        metadata.checkFeatureLevel(FeatureLevel.V4, "a token's second secret"));
+    checkHash(request.getSecretHash());
+    TokenEntry token = getToken(request.getName());
+    TokenRecord added = metadata.findToken(request.getSecretHash());
+    if (added != null && added.getEntry().getTokenId() == token.getTokenId()) {
+      return;
+    }
+    if (token.hasOlderSecretId()) {
+      throw new RefusalException(
+          FailureCode.CONFLICT,
+          "token \""
+              + request.getName()
+              + "\" has two secrets; finish or cancel that rotation first");
+    }
+    if (token.getTokenId() != request.getTokenId()
+        || token.getSecretId() != request.getSecretId()) {
+      throw new RefusalException(
+          FailureCode.CONFLICT,
+          "token \"" + request.getName() + "\" has changed since it was read");
+    }
+    putSecret(request.getSecretHash(), token.toBuilder().setSecretId(metadata.getVersion() + 1));
+  }
+
+  void revokeSecret(RevokeTokenSecret request) {
+    List<TokenRecord> secrets = listSecrets(request.getName(), request.getTokenId());
+    for (TokenRecord secret : secrets) {
+      if (request.hasSecretId() && secret.getEntry().getSecretId() == request.getSecretId()) {
+        if (secrets.size() == 1) {
+          throw new RefusalException(
+              FailureCode.CONFLICT,
+              "the other secret of token \"" + request.getName() + "\" has been revoked");
+        }
+        deleteSecret(secret);
+      }
+    }
+  }
+
+  private void putSecret(ByteString requestedHash, TokenEntry.Builder entry) {
     // The request's hash is a slice, which would pin its frame.
-    ByteString secretHash = ByteString.copyFrom(request.getSecretHash().asReadOnlyByteBuffer());
+    ByteString secretHash = ByteString.copyFrom(requestedHash.asReadOnlyByteBuffer());
     TokenRecord token = TokenRecord.newBuilder().setSecretHash(secretHash).setEntry(entry).build();
     // The tombstone keeps a delayed copy of the request from restoring a revoked token.
     if (metadata.containsKeyOf(MetadataRecord.newBuilder().setToken(token).build())) {
@@ -72,43 +120,62 @@ final class TokenRegistry {
 
   TokenEntry getToken(String name) {
     RefusalException.throwIfPresent(Validation.checkName("token", name));
-    TokenRecord token = metadata.getTokens().get(name);
-    if (token == null) {
+    List<TokenRecord> secrets = metadata.getTokens().get(name);
+    if (secrets == null) {
       barrier.checkTokenAbsent(name);
       throw new RefusalException(FailureCode.NOT_FOUND, "token \"" + name + "\" does not exist");
     }
-    return token.getEntry();
+    return describeToken(secrets);
   }
 
   void revokeToken(RevokeToken request) {
-    RefusalException.throwIfPresent(Validation.checkName("token", request.getName()));
-    RefusalException.throwIfPresent(
-        Validation.checkRange("token_id", request.getTokenId(), 1, metadata.getVersion()));
-    TokenRecord token = metadata.getTokens().get(request.getName());
-    if (token != null && token.getEntry().getTokenId() == request.getTokenId()) {
-      TokenEntry.Builder entry = TokenEntry.newBuilder().setName(request.getName());
-      store.deleteRecord(MetadataRecord.newBuilder().setToken(token.toBuilder().setEntry(entry)));
-    }
+    listSecrets(request.getName(), request.getTokenId()).forEach(this::deleteSecret);
   }
 
   TokenList listTokens(ListTokens request) {
-    Iterator<TokenRecord> tokens =
+    Iterator<List<TokenRecord>> tokens =
         metadata.getTokens().tailMap(request.getAfterName(), false).values().iterator();
     TokenList.Builder page = TokenList.newBuilder();
     while (tokens.hasNext() && page.getTokensCount() < MAX_TOKENS_PER_PAGE) {
-      page.addTokens(tokens.next().getEntry());
+      page.addTokens(describeToken(tokens.next()));
     }
     return page.setHasMore(tokens.hasNext()).build();
   }
 
-  private static void checkRequest(CreateToken request) {
-    RefusalException.throwIfPresent(Validation.checkName("token", request.getName()));
+  /** Returns a copy, which is empty unless the token of that name has {@code tokenId}. */
+  private List<TokenRecord> listSecrets(String name, long tokenId) {
+    RefusalException.throwIfPresent(Validation.checkName("token", name));
+    RefusalException.throwIfPresent(
+        Validation.checkRange("token_id", tokenId, 1, metadata.getVersion()));
+    return metadata.getTokens().getOrDefault(name, List.of()).stream()
+        .filter(secret -> secret.getEntry().getTokenId() == tokenId)
+        .toList();
+  }
+
+  private void deleteSecret(TokenRecord secret) {
+    TokenEntry.Builder entry = TokenEntry.newBuilder().setName(secret.getEntry().getName());
+    store.deleteRecord(MetadataRecord.newBuilder().setToken(secret.toBuilder().setEntry(entry)));
+  }
+
+  private static TokenEntry describeToken(List<TokenRecord> secrets) {
+    TokenEntry oldest = secrets.get(0).getEntry();
+    return secrets.size() == 1
+        ? oldest
+        : secrets.get(1).getEntry().toBuilder().setOlderSecretId(oldest.getSecretId()).build();
+  }
+
+  private static void checkHash(ByteString secretHash) {
     RefusalException.throwIfPresent(
         Validation.checkRange(
             "secret_hash size in bytes",
-            request.getSecretHash().size(),
+            secretHash.size(),
             TokenSecrets.HASH_BYTES,
             TokenSecrets.HASH_BYTES));
+  }
+
+  private static void checkRequest(CreateToken request) {
+    RefusalException.throwIfPresent(Validation.checkName("token", request.getName()));
+    checkHash(request.getSecretHash());
     RefusalException.throwIfPresent(
         Validation.checkRange("grant count", request.getGrantsCount(), 1, MAX_GRANTS_PER_TOKEN));
     for (TokenGrant grant : request.getGrantsList()) {

@@ -10,10 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
- * Revokes a token during the faults, and presents it to every broker. A broker that is cut off from
- * the controller may learn of the revocation late, but none may forget it.
+ * Revokes a token, or its old secret after a rotation, during the faults, and presents it to every
+ * broker. A broker that is cut off from the controller may learn of the revocation late, but none
+ * may forget it.
  */
 final class RevocationActor {
   private static final String TOKEN_NAME = "revoked";
@@ -58,10 +60,42 @@ final class RevocationActor {
   }
 
   private void revokeToken() {
+    CompletableFuture<?> revocation =
+        scheduler.drawChance(0.5)
+            ? startRevocation(cluster.getAdmin()::revokeToken)
+            : cluster.getAdmin().rotateToken(TOKEN_NAME).thenCompose(this::finishRotation);
+    traffic.countOutcome("revoke-token", revocation);
+  }
+
+  private CompletableFuture<?> startRevocation(Function<String, CompletableFuture<Void>> request) {
     revocationStarted = true;
-    traffic.countOutcome(
-        "revoke-token",
-        cluster.getAdmin().revokeToken(TOKEN_NAME).thenRun(() -> revocationConfirmed = true));
+    return request.apply(TOKEN_NAME).thenRun(() -> revocationConfirmed = true);
+  }
+
+  /** The old secret stays valid until it is revoked, and the new one throughout. */
+  private CompletableFuture<?> finishRotation(String newSecret) {
+    AdminClient newHolder =
+        cluster
+            .createTokenClient(cluster.createClientThread("operator"), newSecret)
+            .getAdminClient();
+    traffic.repeatStep("present-new-secret", MAX_PROBE_GAP_MS, () -> presentNewSecret(newHolder));
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    scheduler.scheduleAfterMs(2 * MAX_PROBE_GAP_MS, () -> delay.complete(null));
+    return delay.thenCompose(elapsed -> startRevocation(cluster.getAdmin()::finishTokenRotation));
+  }
+
+  private CompletableFuture<?> presentNewSecret(AdminClient newHolder) {
+    SimulatedBroker broker = scheduler.drawElement(cluster.listBrokers());
+    CompletableFuture<?> outcome = newHolder.getBrokerMetrics(broker + ":1");
+    traffic.observeOutcome(
+        outcome,
+        metrics -> {},
+        failure -> {
+          if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {
+            scheduler.reportViolation("P6: " + broker + " refused a token's new secret");
+          }
+        });
+    return outcome;
   }
 
   private CompletableFuture<?> presentToken(SimulatedBroker broker) {

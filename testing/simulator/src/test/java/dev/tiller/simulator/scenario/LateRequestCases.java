@@ -96,6 +96,8 @@ final class LateRequestCases {
         new Case("log_catalog_version", "a creation", LateRequestCases::deleteThenCreate),
         new Case("change_move_task", "another start", LateRequestCases::startMoveTaskTwice),
         new Case("create_token", "a revocation", LateRequestCases::createThenRevoke),
+        new Case("add_token_secret", "a cancellation", LateRequestCases::rotateThenCancel),
+        new Case("revoke_token_secret", "another rotation", LateRequestCases::finishThenRotate),
         new Case("revoke_token", "a creation", LateRequestCases::revokeThenCreate),
         new Case("configure_cluster", "the opposite", LateRequestCases::configureTwice),
         new Case("upgrade_cluster", "a configuration", LateRequestCases::upgradeThenConfigure),
@@ -282,6 +284,18 @@ final class LateRequestCases {
   private Runnable revokeThenCreate() {
     createThenRevoke().run();
     return () -> awaitResult(admin.createToken(NAME, GRANTS));
+  }
+
+  private Runnable rotateThenCancel() {
+    awaitResult(admin.createToken(NAME, GRANTS));
+    awaitResult(admin.rotateToken(NAME));
+    return () -> awaitResult(admin.cancelTokenRotation(NAME));
+  }
+
+  private Runnable finishThenRotate() {
+    rotateThenCancel();
+    awaitResult(admin.finishTokenRotation(NAME));
+    return () -> awaitResult(admin.rotateToken(NAME));
   }
 
   private Runnable configureTwice() {

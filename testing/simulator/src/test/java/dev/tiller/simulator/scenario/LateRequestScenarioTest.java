@@ -65,8 +65,9 @@ class LateRequestScenarioTest {
           check_migration_key check_isolation_claim get_incarnation query_depth_key
           """);
 
-  /** They change nothing that is stored. {@code ForwardedDepthTest} has their expiry. */
-  private static final Set<String> RESERVATIONS = parseNames("reserve_depth release_depth_id");
+  /** They change nothing that is stored. {@code ForwardedDepthTest} has the expiry of depths. */
+  private static final Set<String> RESERVATIONS =
+      parseNames("reserve_deliveries reserve_depth release_depth_id");
 
   /** They precede a {@link Pipeline}. {@code BootstrapTest} delivers them late. */
   private static final Set<String> BOOTSTRAP_STEPS =
