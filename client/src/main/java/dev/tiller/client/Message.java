@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Message {
   private final String queue;
+  private final boolean topic;
   private final @Nullable String key;
   private final byte[] body;
   private final Map<String, String> headers;
@@ -29,12 +30,14 @@ public final class Message {
 
   private Message(
       String queue,
+      boolean topic,
       @Nullable String key,
       byte[] body,
       Map<String, String> headers,
       Duration delay,
       Duration ttl) {
     this.queue = Objects.requireNonNull(queue, "queue");
+    this.topic = topic;
     this.key = key;
     this.body = Objects.requireNonNull(body, "body");
     this.headers = headers;
@@ -49,7 +52,15 @@ public final class Message {
    *     state
    */
   public static Message of(String queue, @Nullable String key, byte[] body) {
-    return new Message(queue, key, body, Map.of(), Duration.ZERO, Duration.ZERO);
+    return new Message(queue, false, key, body, Map.of(), Duration.ZERO, Duration.ZERO);
+  }
+
+  /**
+   * Creates a message of which each matching {@linkplain dev.tiller.client.admin.TopicAdmin
+   * subscription} of {@code topic} gets one copy.
+   */
+  public static Message toTopic(String topic, @Nullable String key, byte[] body) {
+    return new Message(topic, true, key, body, Map.of(), Duration.ZERO, Duration.ZERO);
   }
 
   /** Returns a copy with a header added or replaced. */
@@ -61,12 +72,12 @@ public final class Message {
   public Message withHeaders(Map<String, String> addedHeaders) {
     Map<String, String> merged = new LinkedHashMap<>(headers);
     merged.putAll(addedHeaders);
-    return new Message(queue, key, body, Collections.unmodifiableMap(merged), delay, ttl);
+    return new Message(queue, topic, key, body, Collections.unmodifiableMap(merged), delay, ttl);
   }
 
   /** Returns a copy that joins its key's order no earlier than {@code delay} after it is stored. */
   public Message withDelay(Duration delay) {
-    return new Message(queue, key, body, headers, delay, ttl);
+    return new Message(queue, topic, key, body, headers, delay, ttl);
   }
 
   /**
@@ -74,7 +85,7 @@ public final class Message {
    * queue's TTL if that is shorter. Zero sets no limit.
    */
   public Message withTtl(Duration ttl) {
-    return new Message(queue, key, body, headers, delay, ttl);
+    return new Message(queue, topic, key, body, headers, delay, ttl);
   }
 
   /**
@@ -84,13 +95,18 @@ public final class Message {
    *     out of range
    */
   public void checkLimits() {
-    Errors.throwIfRefused(Validation.checkName("queue", queue));
+    Errors.throwIfRefused(Validation.checkName(topic ? "topic" : "queue", queue));
     StagedMessage.copyOf(this);
   }
 
-  /** Returns the name of the destination queue. */
+  /** Returns the name of the destination queue or topic. */
   public String queue() {
     return queue;
+  }
+
+  /** Returns whether {@link #queue} names a topic. */
+  public boolean isTopic() {
+    return topic;
   }
 
   /** Returns the ordering key, or null. */

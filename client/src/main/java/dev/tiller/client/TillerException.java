@@ -1,6 +1,6 @@
 package dev.tiller.client;
 
-import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.Topics;
 import org.jspecify.annotations.Nullable;
 
 /** The failure of a Tiller operation. {@link #getCode} says whether it may have taken effect. */
@@ -36,7 +36,7 @@ public final class TillerException extends RuntimeException {
     super(code + ": " + detail + formatSubject(detail, queue, messageId));
     this.code = code;
     this.detail = detail;
-    this.queue = queue;
+    this.queue = queue == null ? null : Topics.removeSuffix(queue);
     this.key = key;
     this.messageId = messageId;
   }
@@ -59,7 +59,7 @@ public final class TillerException extends RuntimeException {
     return detail;
   }
 
-  /** Returns the queue of the failed send, worker commit or queue operation, or null. */
+  /** Returns the queue or topic of the failed send, worker commit or queue operation, or null. */
   public @Nullable String getQueue() {
     return queue;
   }
@@ -77,11 +77,11 @@ public final class TillerException extends RuntimeException {
   /** Leaves out keys and invalid names, which may hold any character. */
   private static String formatSubject(
       String detail, @Nullable String queue, @Nullable String messageId) {
-    if (queue == null || Validation.checkName("queue", queue) != null) {
+    if (queue == null || Topics.checkCatalogName(queue) != null) {
       return "";
     }
     String subject =
-        (messageId == null ? "" : "message " + messageId + " of ") + "queue \"" + queue + "\"";
+        (messageId == null ? "" : "message " + messageId + " of ") + Topics.describeName(queue);
     return detail.contains(subject) ? "" : " (" + subject + ")";
   }
 }

@@ -19,6 +19,9 @@ public interface AdminClient {
   /** Returns the operations on producer names. */
   ProducerAdmin getProducerAdmin();
 
+  /** Returns the operations on topics and their subscriptions. */
+  TopicAdmin getTopicAdmin();
+
   /** Creates a queue. It fails with {@code CONFLICT} if the queue exists with other settings. */
   CompletableFuture<QueueInfo> createQueue(String name, QueueOptions options);
 

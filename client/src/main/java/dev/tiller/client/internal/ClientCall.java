@@ -6,7 +6,7 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.client.proxy.StaleTicketException;
-import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
@@ -304,7 +304,7 @@ public final class ClientCall<T> implements Resource {
     resolutionStep = () -> resolveQueues(names, nextStep);
     Set<String> distinctNames = new LinkedHashSet<>(names);
     for (String name : distinctNames) {
-      Failure invalidName = Validation.checkName("queue", name);
+      Failure invalidName = Topics.checkCatalogName(name);
       if (invalidName != null) {
         fail(Errors.toException(invalidName));
         return;

@@ -3,7 +3,7 @@ package dev.tiller.client.internal;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -23,7 +23,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves queue names to IDs and caches them. Owned by the loop. */
+/** Resolves the catalog names of queues and topics to IDs and caches them. Owned by the loop. */
 public final class QueueDirectory {
   /** A full cache is cleared. */
   private static final int MAX_CACHED_QUEUES = 1 << 20;
@@ -188,7 +188,7 @@ public final class QueueDirectory {
 
   private Lookup startLookup(String name, boolean verified) {
     Lookup lookup = new Lookup(verified);
-    Failure invalidName = Validation.checkName("queue", name);
+    Failure invalidName = Topics.checkCatalogName(name);
     if (invalidName != null) {
       lookup.failure = Errors.toException(invalidName);
       lookup.notifyListeners();

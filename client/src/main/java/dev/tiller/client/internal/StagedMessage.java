@@ -7,6 +7,7 @@ import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A validated, immutable copy of an application's message whose queue is not yet resolved.
  *
+ * @param queue the catalog name of a queue or topic
  * @param content everything except the route key
  */
 public record StagedMessage(String queue, MessageView content) {
@@ -50,7 +52,7 @@ public record StagedMessage(String queue, MessageView content) {
     MessageContent content =
         MessageContent.encode(headers, UnsafeByteOperations.unsafeWrap(message.body()));
     return new StagedMessage(
-        message.queue(), new MessageView(0, delayMs, encodedKey, content, createOptions(message)));
+        getCatalogName(message), new MessageView(0, delayMs, encodedKey, content, createOptions(message)));
   }
 
   private static MessageOptions createOptions(Message message) {
@@ -60,6 +62,17 @@ public record StagedMessage(String queue, MessageView content) {
     // Rounding down to 0 would remove the limit.
     long ttlMs = Math.max(1, Errors.toCheckedMs("ttl_ms", message.ttl(), Limits.MAX_TTL_MS));
     return MessageOptions.newBuilder().setTtlMs(ttlMs).build();
+  }
+
+  /** Returns the name under which a message's queue or topic is looked up. */
+  public static String getCatalogName(Message message) {
+    if (message.isTopic()) {
+      return Topics.toCatalogName(message.queue());
+    }
+    if (Topics.isTopic(message.queue())) {
+      Errors.throwIfRefused(Validation.checkName("queue", message.queue()));
+    }
+    return message.queue();
   }
 
   /** Encodes an ordering key. An empty one is refused, because on the wire it means no key. */

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -33,20 +34,35 @@ public final class RequestChecks {
     }
   }
 
-  /** Requires a valid queue name on which the caller has some right. */
+  /** Requires a valid catalog name of a queue or topic on which the caller has some right. */
   public static void requireAnyRight(Principal principal, String queueName) {
-    RefusalException.throwIfPresent(Validation.checkName("queue", queueName));
+    RefusalException.throwIfPresent(Topics.checkCatalogName(queueName));
     if (!principal.canSeeQueue(queueName)) {
       throw new RefusalException(
           FailureCode.PERMISSION_DENIED,
-          "token \"%s\" has no right on queue \"%s\"".formatted(principal.getName(), queueName));
+          "token \"%s\" has no right on %s"
+              .formatted(principal.getName(), Topics.describeName(queueName)));
+    }
+  }
+
+  /** Requires a valid catalog name of a queue or topic on which the caller has {@code right}. */
+  public static void requireRight(Principal principal, Principal.Right right, String name) {
+    RefusalException.throwIfPresent(Topics.checkCatalogName(name));
+    if (!principal.hasRight(right, name)) {
+      throw new RefusalException(
+          FailureCode.PERMISSION_DENIED,
+          "token \"%s\" lacks the %s right on %s"
+              .formatted(
+                  principal.getName(),
+                  right.name().toLowerCase(Locale.ROOT),
+                  Topics.describeName(name)));
     }
   }
 
   /** Returns the refusal of a request for a queue that does not exist. */
   public static RefusalException createQueueNotFoundRefusal(String queueName) {
     return new RefusalException(
-        FailureCode.QUEUE_NOT_FOUND, "queue \"" + queueName + "\" does not exist");
+        FailureCode.QUEUE_NOT_FOUND, Topics.describeName(queueName) + " does not exist");
   }
 
   /** Parses a request that only a broker may make. The result does not alias {@code encoded}. */

@@ -62,6 +62,8 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableDescriptor;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.queue.topic.ExcessDepthMonitor;
+import dev.tiller.queue.topic.TopicExpander;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.KeyRange;
 import java.util.ArrayList;
@@ -110,10 +112,12 @@ final class QueueShard implements KeyListener {
     transferReceiver =
         new TransferReceiver(
             runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
-    producers = new Producers(runtime, metadata, outbox, writer, admission);
+    TopicExpander topics = new TopicExpander(runtime, writer, admission, loadSampler);
+    producers = new Producers(runtime, metadata, outbox, writer, admission, topics);
     RecordTrimmer recordTrimmer = new RecordTrimmer(runtime, metadata);
     idempotentSends =
-        new IdempotentSendHandler(runtime, metadata, writer, admission, recordTrimmer);
+        new IdempotentSendHandler(
+            runtime, metadata, writer, admission, recordTrimmer, topics, keys.getQueues(), outbox);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
@@ -127,7 +131,8 @@ final class QueueShard implements KeyListener {
     commitWriter =
         new CommitWriter(
             runtime.store, keys, states, activity, leases, writer, outbox.getPrepares());
-    commitHandler = new CommitHandler(runtime, keys, leases, commitWriter, writer, outbox, growth);
+    commitHandler =
+        new CommitHandler(runtime, keys, leases, commitWriter, writer, outbox, growth, topics);
     deadLetterMover =
         new DeadLetterMover(runtime, keys, editor, writer, growth, outbox.getMemory());
     StaleMessages staleMessages =
@@ -144,6 +149,7 @@ final class QueueShard implements KeyListener {
     components.add(deadLetterMover);
     components.add(stateSweeps);
     components.add(recordTrimmer);
+    components.add(new ExcessDepthMonitor(runtime, keys.getQueues(), admission));
     components.add(new QueueStatistics(runtime, metadata, keys, outbox, subscriptions));
     components.add(new MessageSweeper(runtime, metadata, keys, editor.getTtls(), staleMessages));
     components.add(new MessagePeeker(runtime, keys, holds, outbox));

@@ -1,11 +1,15 @@
 package dev.tiller.queue;
 
 import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.protocol.wire.Topic;
+import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.shard.Catalog;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,6 +23,7 @@ public final class TestCatalog implements Catalog {
 
   private final Map<Integer, QueueDescriptor> queues = new HashMap<>();
   private final Set<Integer> deletedIds = new HashSet<>();
+  private final Map<Integer, QueueDescriptor> topics = new HashMap<>();
 
   boolean outdated;
   int featureLevel = FeatureLevel.MAX;
@@ -39,6 +44,26 @@ public final class TestCatalog implements Catalog {
             .build());
   }
 
+  void putTopic(int topicId, String name, List<TopicSubscription> subscriptions) {
+    topics.put(
+        topicId,
+        QueueDescriptor.newBuilder()
+            .setQueueId(topicId)
+            .setName(Topics.toCatalogName(name))
+            .setTopic(Topic.newBuilder().addAllSubscriptions(subscriptions))
+            .build());
+  }
+
+  @Override
+  public @Nullable QueueDescriptor findTopic(int topicId) {
+    return topics.get(topicId);
+  }
+
+  @Override
+  public boolean hasTopics() {
+    return !topics.isEmpty();
+  }
+
   void editSettings(int queueId, Consumer<QueueSettings.Builder> editor) {
     QueueDescriptor.Builder queue = queues.get(queueId).toBuilder();
     editor.accept(queue.getSettingsBuilder());
@@ -47,6 +72,7 @@ public final class TestCatalog implements Catalog {
 
   void deleteQueue(int queueId) {
     queues.remove(queueId);
+    topics.remove(queueId);
     deletedIds.add(queueId);
   }
 

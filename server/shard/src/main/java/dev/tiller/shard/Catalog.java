@@ -16,8 +16,24 @@ public interface Catalog {
   /** The ID of {@link #SYSTEM_DEAD_LETTER_QUEUE}. */
   int SYSTEM_DEAD_LETTER_QUEUE_ID = RouteKeys.toQueueId(1);
 
-  /** Returns a queue, or null if it is deleted or not yet known here. */
+  /** Returns a queue, or null if it is deleted, not yet known here or a topic. */
   @Nullable QueueDescriptor findQueue(int queueId);
+
+  /** Returns the topic with a queue ID, or null. */
+  default @Nullable QueueDescriptor findTopic(int topicId) {
+    return null;
+  }
+
+  /** Returns false only if no topic is known here. */
+  default boolean hasTopics() {
+    return false;
+  }
+
+  /** Returns a queue or a topic, or null. */
+  default @Nullable QueueDescriptor findDestination(int queueId) {
+    QueueDescriptor queue = findQueue(queueId);
+    return queue != null ? queue : findTopic(queueId);
+  }
 
   /** Returns the queue that has a name, or null if none is known here. */
   @Nullable QueueDescriptor findQueueByName(String name);

@@ -18,6 +18,7 @@ import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
+import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.FeatureLevel;
@@ -66,6 +67,7 @@ public final class DefaultAdminClient implements AdminClient {
   private final MessageAdmin messageAdmin;
   private final ProducerAdmin producerAdmin;
   private final TokenRequests tokens;
+  private final TopicAdmin topicAdmin;
 
   /** Creates the administrative view of a client. */
   public DefaultAdminClient(ClientContext context) {
@@ -73,6 +75,7 @@ public final class DefaultAdminClient implements AdminClient {
     messageAdmin = new DefaultMessageAdmin(context);
     producerAdmin = new DefaultProducerAdmin(context);
     tokens = new TokenRequests(context, this);
+    topicAdmin = new DefaultTopicAdmin(context);
   }
 
   @Override
@@ -83,6 +86,11 @@ public final class DefaultAdminClient implements AdminClient {
   @Override
   public ProducerAdmin getProducerAdmin() {
     return producerAdmin;
+  }
+
+  @Override
+  public TopicAdmin getTopicAdmin() {
+    return topicAdmin;
   }
 
   @Override

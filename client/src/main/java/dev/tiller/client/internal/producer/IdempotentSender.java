@@ -56,7 +56,7 @@ public final class IdempotentSender {
           SendBuffer.Allocation allocation =
               buffer.allocateBytes(staged.getSizeBytes(), reserveQuota);
           return startCall(
-              intercepted.queue(),
+              StagedMessage.getCatalogName(intercepted),
               List.of(staged),
               receipts -> receipts.get(0),
               allocation::releaseBytes);
@@ -75,7 +75,7 @@ public final class IdempotentSender {
                 ErrorCode.INVALID_REQUEST, "the messages must have the same queue and key");
           }
           return startCall(
-              first.queue(),
+              StagedMessage.getCatalogName(first),
               messages.stream().map(this::stageMessage).toList(),
               Function.identity(),
               () -> {});
@@ -84,7 +84,10 @@ public final class IdempotentSender {
 
   private static boolean hasEqualKey(Message first, Message second) {
     String key = first.key();
-    return first.queue().equals(second.queue()) && key != null && key.equals(second.key());
+    return first.queue().equals(second.queue())
+        && first.isTopic() == second.isTopic()
+        && key != null
+        && key.equals(second.key());
   }
 
   private MessageView stageMessage(IdempotentMessage message) {

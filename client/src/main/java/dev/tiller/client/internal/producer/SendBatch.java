@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.producer;
 
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
@@ -14,6 +15,7 @@ final class SendBatch {
   final long firstSequence;
   final List<PendingSend> sends = new ArrayList<>();
   private int byteCount;
+  private boolean hasTopic;
 
   /** An attempt got no response, so the batch must keep its sequences until it is resolved. */
   boolean mayBeStored;
@@ -30,9 +32,15 @@ final class SendBatch {
 
   /** Adds a send unless the batch is full or the send must start a batch of its own. */
   boolean tryAdd(PendingSend send, int maxBytes) {
+    boolean isTopic = Topics.isTopic(send.staged.queue());
     if (!sends.isEmpty()) {
       PendingSend first = sends.get(0);
-      boolean full = byteCount >= maxBytes || sends.size() == Limits.MAX_MESSAGES_PER_SEND;
+      // The copies of a batch must stay within their limits even with the most subscriptions.
+      boolean full =
+          hasTopic || isTopic
+              ? byteCount + send.staged.getEncodedBytes() > maxBytes
+                  || sends.size() >= Limits.MAX_OUTPUTS_PER_COMMIT
+              : byteCount >= maxBytes || sends.size() == Limits.MAX_MESSAGES_PER_SEND;
       boolean consecutive =
           !send.hasSuppliedSequence() || send.suppliedSequence == getEndSequence();
       boolean compatible = first.isolated ? hasSameQueue(first, send) : !send.isolated;
@@ -40,6 +48,7 @@ final class SendBatch {
         return false;
       }
     }
+    hasTopic |= isTopic;
     send.batched = true;
     sends.add(send);
     byteCount += send.staged.getEncodedBytes();

@@ -42,6 +42,11 @@ public record CommitView(
     return commit;
   }
 
+  public CommitView withOutputs(List<MessageView> newOutputs) {
+    return new CommitView(
+        newOutputs, lease, firstIndex, messageCount, chainedState, deletesState, state);
+  }
+
   public boolean changesState() {
     return state != null || deletesState;
   }

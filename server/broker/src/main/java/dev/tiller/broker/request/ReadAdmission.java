@@ -80,6 +80,7 @@ final class ReadAdmission {
   private static int getResponseBytes(ControllerRequest request) {
     return switch (request.getBodyCase()) {
       case LIST_QUEUES -> REPORT_BYTES + getListBytes(request.getListQueues().getPageSize());
+      case TOPIC -> REPORT_BYTES + getListBytes(request.getTopic().getListTopics().getPageSize());
       case GET_CLUSTER_STATUS, LIST_TOKENS -> PAGE_BYTES;
       default -> 0;
     };

@@ -100,7 +100,7 @@ final class AgentRequestHandler {
   private void lookUpQueue(Call call, LookupQueue request) {
     String name = request.getName();
     RequestChecks.requireAnyRight(call.getPrincipal(), name);
-    if (!request.getVerify() && context.metadata().getQueues().containsKey(name)) {
+    if (!request.getVerify() && context.metadata().findDestinationByName(name) != null) {
       answerLookup(call, request, null);
     } else {
       synchronizer.refreshFromController(failure -> answerLookup(call, request, failure));
@@ -109,7 +109,7 @@ final class AgentRequestHandler {
 
   private void answerLookup(Call call, LookupQueue request, @Nullable Failure refreshFailure) {
     String name = request.getName();
-    QueueRecord queue = context.metadata().getQueues().get(name);
+    QueueRecord queue = context.metadata().findDestinationByName(name);
     if (queue != null && (refreshFailure == null || !request.getVerify())) {
       // The cache may accept a revoked token, so the answer has only what a send or receive needs.
       QueueDescriptor.Builder descriptor =

@@ -12,10 +12,20 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   @Override
   public @Nullable QueueDescriptor findQueue(int queueId) {
     QueueDescriptor queue = cache.findQueue(queueId);
-    if (queue == null && !cache.isDeleted(queueId)) {
+    if (queue == null && cache.findTopic(queueId) == null && !cache.isDeleted(queueId)) {
       synchronizer.requestRefresh();
     }
     return queue;
+  }
+
+  @Override
+  public @Nullable QueueDescriptor findTopic(int topicId) {
+    return cache.findTopic(topicId);
+  }
+
+  @Override
+  public boolean hasTopics() {
+    return cache.hasTopics();
   }
 
   @Override

@@ -12,7 +12,9 @@ import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.TokenRecord;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
@@ -50,7 +52,7 @@ public final class ClusterMetadata implements Catalog {
 
   private static final int GRANT_OBJECT_BYTES = 100;
 
-  /** One tag or move task. */
+  /** One tag, move task, subscription or header of a filter. */
   private static final int ELEMENT_OBJECT_BYTES = 160;
 
   /** A page takes no further record above this size. */
@@ -66,6 +68,8 @@ public final class ClusterMetadata implements Catalog {
   private final QueueIndex queuesById = new QueueIndex();
 
   private final NavigableMap<String, QueueRecord> queuesByName = new ConcurrentSkipListMap<>();
+  private final QueueIndex topicsById = new QueueIndex();
+  private final NavigableMap<String, QueueRecord> topicsByName = new ConcurrentSkipListMap<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
   private final NavigableMap<String, List<TokenRecord>> tokensByName = new TreeMap<>();
   private final NavigableSet<Integer> stateTtlQueueIds = new ConcurrentSkipListSet<>();
@@ -74,6 +78,7 @@ public final class ClusterMetadata implements Catalog {
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
   private volatile long version;
   private volatile long minFencingToken;
+  private volatile boolean hasTopics;
   private final AtomicLong heapBytes = new AtomicLong();
 
   /** Creates a copy from all records of another, in order of version. */
@@ -153,6 +158,10 @@ public final class ClusterMetadata implements Catalog {
   public static long estimateHeapBytes(MetadataRecord record) {
     int grantCount = record.getToken().getEntry().getGrantsCount();
     int elementCount = record.getQueue().getTagsCount() + record.getQueue().getMoveTasksCount();
+    for (TopicSubscription subscription :
+        record.getQueue().getQueue().getTopic().getSubscriptionsList()) {
+      elementCount += 1 + subscription.getHeaderEqualsCount();
+    }
     return record.getDeleted()
         ? 0
         : 2L
@@ -253,6 +262,26 @@ public final class ClusterMetadata implements Catalog {
     return queuesById.findQueue(queueId);
   }
 
+  /** Returns the topics by catalog name. */
+  public NavigableMap<String, QueueRecord> getTopics() {
+    return Collections.unmodifiableNavigableMap(topicsByName);
+  }
+
+  /** Returns the queue or topic with a catalog name, or null. */
+  public @Nullable QueueRecord findDestinationByName(String name) {
+    return (Topics.isTopic(name) ? topicsByName : queuesByName).get(name);
+  }
+
+  @Override
+  public @Nullable QueueDescriptor findTopic(int topicId) {
+    return topicsById.findQueue(topicId);
+  }
+
+  @Override
+  public boolean hasTopics() {
+    return hasTopics;
+  }
+
   @Override
   public @Nullable QueueDescriptor findQueueByName(String name) {
     QueueRecord record = queuesByName.get(name);
@@ -278,7 +307,7 @@ public final class ClusterMetadata implements Catalog {
   public boolean isDeleted(int queueId) {
     int queueNumber = RouteKeys.toQueueNumber(queueId);
     return queueNumber <= cluster.getLastQueueNumber()
-        && findQueue(queueId) == null
+        && findDestination(queueId) == null
         && cluster.getSkippedQueueNumbersList().stream()
             .noneMatch(range -> queueNumber >= range.getStart() && queueNumber < range.getEnd());
   }
@@ -364,6 +393,12 @@ public final class ClusterMetadata implements Catalog {
   }
 
   private void addToIndexes(MetadataRecord record) {
+    if (record.getQueue().getQueue().hasTopic()) {
+      hasTopics = true;
+      topicsById.putQueue(record.getQueue().getQueue());
+      topicsByName.put(record.getQueue().getQueue().getName(), record.getQueue());
+      return;
+    }
     switch (record.getBodyCase()) {
       case BROKER -> brokers.put(record.getBroker().getBrokerId(), record.getBroker());
       case SHARD -> {
@@ -402,6 +437,12 @@ public final class ClusterMetadata implements Catalog {
   private void removeFromIndexes(MetadataRecord record) {
     if (record.getDeleted()) {
       tombstones.remove(record.getVersion());
+      return;
+    }
+    if (record.getQueue().getQueue().hasTopic()) {
+      topicsById.removeQueue(record.getQueue().getQueue().getQueueId());
+      topicsByName.remove(record.getQueue().getQueue().getName());
+      hasTopics = !topicsByName.isEmpty();
       return;
     }
     switch (record.getBodyCase()) {

@@ -5,6 +5,7 @@ import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.transport.EventLoop;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,8 @@ final class MetadataBarrier {
     this.loop = loop;
     this.timeoutMs = timeoutMs;
     requestedVersion =
-        metadata.getQueues().values().stream()
+        Stream.concat(
+                metadata.getQueues().values().stream(), metadata.getTopics().values().stream())
             .mapToLong(QueueRecord::getSettingsVersion)
             .reduce(metadata.getLastDeletionVersion(), Math::max);
     startRoundIfNeeded();
@@ -73,13 +76,15 @@ final class MetadataBarrier {
    */
   void checkNameReusable(String name) {
     checkDeletionsConfirmed(
-        tombstone -> hasQueueName(tombstone, name), "queue \"" + name + "\" cannot be created");
+        tombstone -> hasQueueName(tombstone, name),
+        Topics.describeName(name) + " cannot be created");
   }
 
   /** Call it before reporting a queue as absent, which a repeated deletion takes as its success. */
   void checkQueueAbsent(String name) {
     checkDeletionsConfirmed(
-        tombstone -> hasQueueName(tombstone, name), "queue \"" + name + "\" may remain usable");
+        tombstone -> hasQueueName(tombstone, name),
+        Topics.describeName(name) + " may remain usable");
   }
 
   /** The same for a token. A tombstone of an earlier release has no name, so it matches any. */

@@ -239,14 +239,6 @@ final class QueueCatalog {
   }
 
   private QueueRecord createQueue(Principal principal, PutQueue request, Ticket ticket) {
-    if (metadata.getQueues().size() >= settings.maxQueueCount()) {
-      throw new RefusalException(
-          FailureCode.QUOTA_EXCEEDED,
-          "the cluster has reached its limit of " + settings.maxQueueCount() + " queues");
-    }
-    if (metadata.getCluster().getLastQueueNumber() >= RouteKeys.MAX_QUEUE_NUMBER) {
-      throw new RefusalException(FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
-    }
     QueueSettings.Builder defaultSettings = InitialMetadata.DEFAULT_QUEUE_SETTINGS.toBuilder();
     defaultSettings.setMaxRetryBackoffMs(
         Math.max(defaultSettings.getMaxRetryBackoffMs(), request.getChanges().getRetryBackoffMs()));
@@ -264,6 +256,23 @@ final class QueueCatalog {
         request.getDefaults().toBuilder().mergeFrom(request.getChanges()).build();
     QueueRecord.Builder configured = applyChanges(principal, defaults, changes).toBuilder();
     RequestDates.checkCreation(metadata, request.getName(), request.getRequestDateMs(), nowMs);
+    QueueRecord queue = addRecord(configured, request, ticket);
+    addToIndexes(queue);
+    return queue;
+  }
+
+  /** Gives a new queue or topic its ID, and stores it. */
+  QueueRecord addRecord(QueueRecord.Builder configured, PutQueue request, Ticket ticket) {
+    if (metadata.getQueues().size() + metadata.getTopics().size() >= settings.maxQueueCount()) {
+      throw new RefusalException(
+          FailureCode.QUOTA_EXCEEDED,
+          "the cluster has reached its limit of "
+              + settings.maxQueueCount()
+              + " queues and topics");
+    }
+    if (metadata.getCluster().getLastQueueNumber() >= RouteKeys.MAX_QUEUE_NUMBER) {
+      throw new RefusalException(FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
+    }
     barrier.checkNameReusable(request.getName());
     guard.checkQueueChange(request, ticket);
     guard.recordCreationOrDeletion(request.getName());
@@ -272,7 +281,6 @@ final class QueueCatalog {
     QueueRecord queue = configured.build();
     store.putQueue(queue);
     store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));
-    addToIndexes(queue);
     return queue;
   }
 
@@ -349,7 +357,7 @@ final class QueueCatalog {
   }
 
   /** The default is stored as 0, which needs no feature level. */
-  private long toStoredWindowMs(long windowMs) {
+  long toStoredWindowMs(long windowMs) {
     if (windowMs == IdempotentSends.DEFAULT_WINDOW_MS) {
       return 0;
     }
@@ -394,7 +402,7 @@ final class QueueCatalog {
     return requireQueue(name).getQueue().getQueueId();
   }
 
-  private QueueRecord requireQueue(String name) {
+  QueueRecord requireQueue(String name) {
     QueueRecord queue = metadata.getQueues().get(name);
     if (queue == null) {
       barrier.checkQueueAbsent(name);
@@ -450,12 +458,7 @@ final class QueueCatalog {
 
   private static void requireRight(Principal principal, Principal.Right right, String name) {
     RefusalException.throwIfPresent(Validation.checkName("queue", name));
-    if (!principal.hasRight(right, name)) {
-      throw new RefusalException(
-          FailureCode.PERMISSION_DENIED,
-          "token \"%s\" lacks the %s right on queue \"%s\""
-              .formatted(principal.getName(), right.name().toLowerCase(Locale.ROOT), name));
-    }
+    RequestChecks.requireRight(principal, right, name);
   }
 
   private static void checkRange(String parameter, int unsignedValue, long min, long max) {

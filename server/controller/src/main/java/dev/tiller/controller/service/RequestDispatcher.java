@@ -33,6 +33,7 @@ final class RequestDispatcher {
   private final MetadataBarrier barrier;
   private final WriteGuard guard;
   private final QueueCatalog queues;
+  private final TopicCatalog topics;
   private final TokenRegistry tokens;
   private final HeartbeatResponder heartbeats;
   private final ClusterAdministration administration;
@@ -59,6 +60,7 @@ final class RequestDispatcher {
     guard = new WriteGuard(metadata, new TicketIssuer<>(loop, random));
     tokens = new TokenRegistry(store, barrier, loop);
     queues = new QueueCatalog(store, barrier, guard, loop, settings);
+    topics = new TopicCatalog(store, queues, barrier, guard, loop);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer, settings);
@@ -106,6 +108,8 @@ final class RequestDispatcher {
       } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
         // A retry changes nothing, but must wait for the change that its first attempt made.
         confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
+      } else if (request.hasTopic() && topics.getRequiredVersion(request.getTopic()) != 0) {
+        confirmVersion(topics.getRequiredVersion(request.getTopic()), call, respond);
       } else {
         // A broker that misses a new queue or token asks for it.
         rows.afterCommit(respond);
@@ -154,6 +158,8 @@ final class RequestDispatcher {
       case CHANGE_MOVE_TASK ->
           response.setQueue(queues.changeMoveTask(principal, request.getChangeMoveTask(), ticket));
       case DELETE_QUEUE -> queues.deleteQueue(principal, request.getDeleteQueue(), ticket);
+      case TOPIC ->
+          response.setTopicPage(topics.executeRequest(principal, request.getTopic(), ticket));
       case LIST_QUEUES ->
           response.setQueuePage(queues.listQueues(principal, request.getListQueues()));
       default -> {

@@ -77,6 +77,18 @@ final class WriteGuard {
     runWrite(ticket, "move tasks of " + getQueueObject(queueName), () -> {});
   }
 
+  /** Throws unless {@code ticket} is valid for a subscription, its topic and its queue. */
+  void checkSubscriptionChange(String topicName, String queueName, Ticket ticket) {
+    requireTicket(ticket, getQueueObject(topicName));
+    requireTicket(ticket, getQueueObject(queueName));
+    requireTicket(ticket, getSubscriptionObject(topicName, queueName));
+  }
+
+  void recordSubscription(String topicName, String queueName) {
+    tickets.recordWrite(getSubscriptionObject(topicName, queueName));
+    tickets.recordWrite(getExistenceObject(topicName));
+  }
+
   void recordCreationOrDeletion(String queueName) {
     tickets.recordWrite(getQueueObject(queueName));
   }
@@ -98,6 +110,10 @@ final class WriteGuard {
 
   private static String getQueueObject(String name) {
     return "queue " + name;
+  }
+
+  private static String getSubscriptionObject(String topicName, String queueName) {
+    return "subscription of " + getQueueObject(queueName) + " to " + topicName;
   }
 
   private static String getExistenceObject(String name) {

@@ -113,10 +113,7 @@ public final class MessageWriter {
 
   /** Stores a commit's outputs so that none is delivered before each has its position. */
   public void storeOutputs(KeyEntry owner, List<MessageView> outputs) {
-    TransferRecord hold =
-        outputs.size() > 1 && !outputs.stream().allMatch(this::isLocal)
-            ? TransferRecord.newBuilder().setHold(outbox.createNextHold()).build()
-            : null;
+    TransferRecord hold = addHold(outputs, null);
     for (int index = 0; index < outputs.size(); index++) {
       MessageView output = outputs.get(index);
       growth.recordMessage(output, hold);
@@ -128,6 +125,22 @@ public final class MessageWriter {
       }
     }
     forwardOutputs(owner);
+  }
+
+  /**
+   * Does the same for the copies of sent messages.
+   *
+   * @param extras the origin of all copies, or null
+   */
+  public void storeCopies(RowKey owner, List<MessageView> copies, @Nullable TransferRecord extras) {
+    TransferRecord localExtras = addHold(copies, extras);
+    for (int index = 0; index < copies.size(); index++) {
+      MessageView copy = copies.get(index);
+      storeMessage(copy, isLocal(copy) ? localExtras : extras);
+    }
+    if (!remoteRecords.isEmpty()) {
+      addOutboxGroup(owner, true);
+    }
   }
 
   /**
@@ -176,6 +189,16 @@ public final class MessageWriter {
 
   void storeRecord(TransferRecord record) {
     storeMessage(MessageView.copyOf(record.getMessage()), RecordView.selectExtras(record));
+  }
+
+  /** Returns {@code extras} with the hold that the local ones among {@code messages} need. */
+  private @Nullable TransferRecord addHold(
+      List<MessageView> messages, @Nullable TransferRecord extras) {
+    if (messages.size() <= 1 || messages.stream().allMatch(this::isLocal)) {
+      return extras;
+    }
+    TransferRecord.Builder held = extras == null ? TransferRecord.newBuilder() : extras.toBuilder();
+    return held.setHold(outbox.createNextHold()).build();
   }
 
   private void addOutboxGroup(@Nullable RowKey owner, boolean atomic) {

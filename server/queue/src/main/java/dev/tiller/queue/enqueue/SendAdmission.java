@@ -71,6 +71,27 @@ public final class SendAdmission implements ShardComponent {
     return addQueueName(routeKey, refusal);
   }
 
+  /**
+   * Returns the refusal of a send that a topic copies to {@code routeKey}, or null. The
+   * subscriber's own limits refuse nothing, and the refusal does not name it.
+   */
+  public @Nullable Failure checkCopy(RowKey owner, long routeKey, int copyCount) {
+    Failure refusal = null;
+    if (runtime.store.isDiskFull()) {
+      refusal = DISK_REFUSAL;
+    } else if (outbox.getMemory().isRefusingRecord(owner, routeKey, copyCount)) {
+      refusal = OUTBOX_REFUSAL;
+    } else if (!runtime.range.contains(routeKey) && outbox.isRefusingCopies(routeKey)) {
+      refusal = DESTINATION_REFUSAL;
+    }
+    return refusal == null ? null : createRefusal("a topic refuses sends: " + refusal.getDetail());
+  }
+
+  /** Returns whether a queue has more messages than its {@code max_depth}. */
+  public boolean isAboveMaxDepth(QueueState queue) {
+    return computeFreeCapacity(queue) < 0;
+  }
+
   /** Returns the reservation that a send of {@code messages} needs, or null if it needs none. */
   public @Nullable DepthReservation createReservation(List<MessageView> messages) {
     DepthReservation reservation = null;

@@ -20,12 +20,17 @@ import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
+import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.IdempotencyRecordRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.topic.TopicExpander;
+import dev.tiller.queue.topic.TopicExpander.Expansion;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +42,9 @@ public final class IdempotentSendHandler {
   private final MessageWriter writer;
   private final SendAdmission admission;
   private final RecordTrimmer trimmer;
+  private final TopicExpander topics;
+  private final QueueTable queues;
+  private final Outbox outbox;
   private final RecordCache records;
   private final ContentHasher hasher = new ContentHasher();
 
@@ -46,12 +54,18 @@ public final class IdempotentSendHandler {
       ShardMetadata metadata,
       MessageWriter writer,
       SendAdmission admission,
-      RecordTrimmer trimmer) {
+      RecordTrimmer trimmer,
+      TopicExpander topics,
+      QueueTable queues,
+      Outbox outbox) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.writer = writer;
     this.admission = admission;
     this.trimmer = trimmer;
+    this.topics = topics;
+    this.queues = queues;
+    this.outbox = outbox;
     records = new RecordCache(runtime.store);
   }
 
@@ -78,7 +92,7 @@ public final class IdempotentSendHandler {
     }
     return failure != null
         ? failure
-        : runtime.checkAccess(principal, Principal.Right.SEND, getQueueId(send.messages()));
+        : runtime.checkSendAccess(principal, getQueueId(send.messages()));
   }
 
   private static int getQueueId(List<MessageView> messages) {
@@ -90,6 +104,13 @@ public final class IdempotentSendHandler {
     private final Call call;
     private final List<MessageView> messages;
     private final int queueId;
+
+    /** Null unless the destination is a topic. */
+    private final @Nullable Expansion expansion;
+
+    /** Owns the outbox records of all idempotent sends to that topic. */
+    private final RowKey outboxOwner;
+
     private final Runnable onReleased;
     private final List<RecordCache.Entry> entries;
     private final SendResult.Builder result = SendResult.newBuilder();
@@ -105,6 +126,9 @@ public final class IdempotentSendHandler {
       this.messages = messages;
       this.onReleased = onReleased;
       queueId = getQueueId(messages);
+      expansion = topics.expandMessages(messages);
+      outboxOwner =
+          RowKey.of(IdempotencyTables.QUEUES.id(), runtime.getQueueRange(queueId).start());
       entries = new ArrayList<>(messages.size());
       result.setThrottled(throttled);
     }
@@ -117,7 +141,8 @@ public final class IdempotentSendHandler {
                 IdempotencyTables.createRecordKey(messages.get(index), getIdempotency(index)),
                 task));
       }
-      KeyPins pins = writer.pinKeys(messages, task);
+      queues.acquireQueue(queueId, task);
+      KeyPins pins = writer.pinKeys(expansion == null ? messages : expansion.getMessages(), task);
       task.start(
           () -> {
             runtime.store.afterCommit(this::releaseResources);
@@ -139,26 +164,27 @@ public final class IdempotentSendHandler {
       if (ShardRuntime.failIfRevoked(call)) {
         return;
       }
-      QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+      QueueDescriptor queue = runtime.catalog.findDestination(queueId);
       if (queue == null) {
         runtime.failAfterCommit(call, runtime.createUnknownQueue(queueId));
         return;
       }
       for (int index = 0; index < messages.size(); index++) {
-        result.addIdempotentResults(
-            executeMessage(queue, messages.get(index), getIdempotency(index), entries.get(index)));
+        result.addIdempotentResults(executeMessage(queue, index));
       }
       if (admittedRouteKey >= 0) {
         trimmer.onRecordsStored(queueId);
+        // The records of a deleted topic are found through this row too.
+        queues.editCounts(queues.getQueue(queueId));
       }
-      runtime.respondAfterCommit(call, Response.newBuilder().setSend(result));
+      Response response = Response.newBuilder().setSend(result).build();
+      outbox.answerWhenCommittedAndStored(outboxOwner, call, () -> call.respond(response));
     }
 
-    private IdempotentResult.Builder executeMessage(
-        QueueDescriptor queue,
-        MessageView message,
-        Idempotency idempotency,
-        RecordCache.Entry entry) {
+    private IdempotentResult.Builder executeMessage(QueueDescriptor queue, int index) {
+      MessageView message = messages.get(index);
+      Idempotency idempotency = getIdempotency(index);
+      RecordCache.Entry entry = entries.get(index);
       long contentHash = hasher.computeHash(message);
       IdempotencyRecordRow record = entry.row;
       if (record != null && !isReplaceable(record, idempotency)) {
@@ -166,8 +192,11 @@ public final class IdempotentSendHandler {
       }
       long windowMs = IdempotentSends.getWindowMs(queue.getSettings());
       Failure failure = checkCreationTime(idempotency.getCreatedAtMs(), windowMs);
+      if (failure == null && expansion != null) {
+        failure = expansion.checkSize();
+      }
       if (failure == null) {
-        failure = checkAdmission(message.routeKey());
+        failure = checkAdmission(index);
       }
       if (failure != null) {
         return IdempotentResult.newBuilder().setFailure(failure);
@@ -186,7 +215,7 @@ public final class IdempotentSendHandler {
               .setStoredTickClockMs(metadata.getTickClockMs())
               .setExactWindowMs(idempotency.getExactWindowMs())
               .build());
-      return storeMessage(message, requireNonNull(entry.row));
+      return storeMessage(index, requireNonNull(entry.row));
     }
 
     /** A late copy of the send that made {@code record} is a duplicate at any age. */
@@ -231,10 +260,14 @@ public final class IdempotentSendHandler {
                   .formatted(createdAtMs, windowMs, nowMs));
     }
 
-    /** Admits consecutive messages of one key together. */
-    private @Nullable Failure checkAdmission(long routeKey) {
-      if (overload == null && routeKey != admittedRouteKey) {
-        overload = admission.checkSend(routeKey);
+    /** Admits a queue's consecutive messages of one key together. */
+    private @Nullable Failure checkAdmission(int index) {
+      long routeKey = messages.get(index).routeKey();
+      if (overload == null && (expansion != null || routeKey != admittedRouteKey)) {
+        overload =
+            expansion == null
+                ? admission.checkSend(routeKey)
+                : expansion.checkCopies(outboxOwner, index);
         if (overload == null) {
           admittedRouteKey = routeKey;
         } else {
@@ -258,8 +291,7 @@ public final class IdempotentSendHandler {
           : Longs.constrainToRange(nowMs, createdAtMs, createdAtMs + windowMs);
     }
 
-    private IdempotentResult.Builder storeMessage(
-        MessageView message, IdempotencyRecordRow record) {
+    private IdempotentResult.Builder storeMessage(int index, IdempotencyRecordRow record) {
       // The ID is assigned here, because a delayed message would get one only when it is due.
       TransferRecord.Builder extras = TransferRecord.newBuilder();
       extras
@@ -267,7 +299,11 @@ public final class IdempotentSendHandler {
           .getOriginBuilder()
           .setShardId(record.getShardId())
           .setNumber(record.getNumber());
-      writer.storeMessage(message, extras.build());
+      if (expansion == null) {
+        writer.storeMessage(messages.get(index), extras.build());
+      } else {
+        expansion.storeCopies(outboxOwner, index, index + 1, extras.build());
+      }
       return describeMessage(record);
     }
   }

@@ -150,7 +150,7 @@ public final class RecordTrimmer implements ShardComponent {
   }
 
   private void startSweepIfDue(int queueId, IdempotencyQueueRow.Builder row) {
-    QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+    QueueDescriptor queue = runtime.catalog.findDestination(queueId);
     long nowMs = metadata.getTickClockMs();
     if (queue != null
         && row.getHasRecords()
@@ -181,7 +181,7 @@ public final class RecordTrimmer implements ShardComponent {
 
   private void onPageRead(ScanResult page) {
     int queueId = turns.remove().queueId();
-    QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+    QueueDescriptor queue = runtime.catalog.findDestination(queueId);
     IdempotencyQueueRow.Builder row = rowsByQueueId.get(queueId);
     if (queue != null && row != null) {
       trimRecords(page.rows(), IdempotentSends.getWindowMs(queue.getSettings()), row);

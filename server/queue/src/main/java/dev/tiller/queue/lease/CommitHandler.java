@@ -21,6 +21,8 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.OutboxMemory;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.topic.TopicExpander;
+import dev.tiller.queue.topic.TopicExpander.Expansion;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
@@ -39,6 +41,7 @@ public final class CommitHandler {
   private final MessageWriter writer;
   private final Outbox outbox;
   private final CommitAdmission admission;
+  private final TopicExpander topics;
   private long commitCount;
 
   /** Creates a handler. */
@@ -49,7 +52,8 @@ public final class CommitHandler {
       CommitWriter commitWriter,
       MessageWriter writer,
       Outbox outbox,
-      GrowthLimiter growth) {
+      GrowthLimiter growth,
+      TopicExpander topics) {
     this.runtime = runtime;
     this.growth = growth;
     this.keys = keys;
@@ -57,6 +61,7 @@ public final class CommitHandler {
     this.commitWriter = commitWriter;
     this.writer = writer;
     this.outbox = outbox;
+    this.topics = topics;
     admission = new CommitAdmission(runtime, leases);
   }
 
@@ -69,12 +74,16 @@ public final class CommitHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
+    Expansion expansion = topics.expandMessages(commit.outputs());
+    if (expansion != null) {
+      commit = commit.withOutputs(expansion.getMessages());
+    }
     KeyEntry entry = keys.acquireKey(commit.lease().routeKey(), commit.lease().key());
     if (canExecuteNow(entry, commit) && admission.tryAdmitCommit(entry, commit)) {
-      executeCommit(call, entry, commit);
+      executeCommit(call, entry, expansion);
       keys.releaseKey(entry);
     } else {
-      enqueueCommit(call, entry, commit);
+      enqueueCommit(call, entry, commit, expansion);
     }
   }
 
@@ -92,7 +101,8 @@ public final class CommitHandler {
   }
 
   /** Executes a commit after its reads, its key's earlier requests and its admission. */
-  private void enqueueCommit(Call call, KeyEntry entry, CommitView commit) {
+  private void enqueueCommit(
+      Call call, KeyEntry entry, CommitView commit, @Nullable Expansion expansion) {
     DependentTask operation = new DependentTask(runtime.batchGate);
     keys.awaitKey(entry, operation);
     if (commit.firstIndex() > 0) {
@@ -109,7 +119,7 @@ public final class CommitHandler {
           operation.start(
               () -> {
                 if (!ShardRuntime.failIfRevoked(call)) {
-                  executeCommit(call, entry, commit);
+                  executeCommit(call, entry, expansion);
                 }
                 outputKeys.releaseKeys();
                 keys.releaseKey(entry);
@@ -130,7 +140,8 @@ public final class CommitHandler {
     return failure != null ? failure : Validation.checkCommit(commit);
   }
 
-  private void executeCommit(Call call, KeyEntry entry, CommitView commit) {
+  private void executeCommit(Call call, KeyEntry entry, @Nullable Expansion expansion) {
+    CommitView commit = call.getCommit();
     if (entry.isPrepared()) {
       call.fail(LeaseHandler.UNDECIDED_COMMIT);
       return;
@@ -139,8 +150,8 @@ public final class CommitHandler {
     int endIndex = commit.firstIndex() + commit.messageCount();
     Lease lease = leases.findLiveLease(entry, commit.lease());
     if (lease == null) {
-      runtime.store.afterCommit(
-          () -> answerEndedLease(call, commit.lease(), entry.getRowKey(), endIndex));
+      LeaseView handle = commit.lease();
+      runtime.store.afterCommit(() -> answerEndedLease(call, handle, entry.getRowKey(), endIndex));
       return;
     }
     if (endIndex <= lease.getCommittedCount()) {
@@ -155,10 +166,13 @@ public final class CommitHandler {
       call.fail(FailureCode.UNAVAILABLE, "another shard has not stored the run's earlier outputs");
       return;
     }
-    Failure failure = checkNewCommit(call.getPrincipal(), commit, lease);
+    Failure failure = checkNewCommit(call.getPrincipal(), commit, lease, expansion);
     if (failure != null) {
       runtime.failAfterCommit(call, failure);
       return;
+    }
+    if (expansion != null) {
+      commit = commit.withOutputs(expansion.listOutputs());
     }
     if (growth.shouldRefuseCommit(entry, lease, commit)) {
       refuseOverload(call, entry, describeFullDisk(call.getPrincipal(), commit));
@@ -170,6 +184,9 @@ public final class CommitHandler {
     }
     growth.recordCommit(entry, lease, commit);
     commitWriter.writeCommit(entry, commit);
+    if (expansion != null) {
+      expansion.recordOutputs();
+    }
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.outputs());
     outbox.answerWhenCommittedAndStored(entry, call, createReply(call));
   }
@@ -225,25 +242,30 @@ public final class CommitHandler {
                 + " the state from each message to the next sets chained_state"));
   }
 
-  private @Nullable Failure checkNewCommit(Principal principal, CommitView commit, Lease lease) {
+  private @Nullable Failure checkNewCommit(
+      Principal principal, CommitView commit, Lease lease, @Nullable Expansion expansion) {
     if (commit.firstIndex() != lease.getCommittedCount()) {
       return Failures.create(
           FailureCode.SEQUENCE_GAP,
           "first_index is %d but the run's first uncommitted message has index %d"
               .formatted(commit.firstIndex(), lease.getCommittedCount()));
     }
-    return checkOutputQueues(principal, commit);
+    return checkOutputQueues(principal, commit, expansion);
   }
 
-  private @Nullable Failure checkOutputQueues(Principal principal, CommitView commit) {
-    Failure failure = null;
+  private @Nullable Failure checkOutputQueues(
+      Principal principal, CommitView commit, @Nullable Expansion expansion) {
+    Failure failure = expansion == null ? null : expansion.checkSize();
     for (int index = 0; failure == null && index < commit.outputs().size(); index++) {
       MessageView output = commit.outputs().get(index);
       failure = runtime.checkOptions(output);
       if (failure == null && !output.isTimer()) {
+        int queueId = RouteKeys.getQueueId(output.routeKey());
+        // A topic that was unknown at the expansion is refused as an unknown queue, and retried.
         failure =
-            runtime.checkAccess(
-                principal, Principal.Right.SEND, RouteKeys.getQueueId(output.routeKey()));
+            expansion != null && expansion.isTopic(index)
+                ? runtime.checkSendAccess(principal, queueId)
+                : runtime.checkAccess(principal, Principal.Right.SEND, queueId);
       }
     }
     return failure;

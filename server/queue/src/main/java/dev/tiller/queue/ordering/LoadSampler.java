@@ -50,7 +50,8 @@ public final class LoadSampler {
     return splitKeys;
   }
 
-  void recordOperations(long routeKey, int count) {
+  /** Counts {@code count} messages of {@code routeKey}. */
+  public void recordOperations(long routeKey, int count) {
     operationCount += count;
     if (sampleCount < MAX_SAMPLES) {
       samples.add(routeKey);

@@ -255,6 +255,13 @@ public final class Outbox {
     return runtime.pinnedMemory.isExhausted() || sender.isRefusingSends(routeKey);
   }
 
+  /** Like {@link #isRefusingSends}, for a topic's copy, which ignores its queue's depth. */
+  public boolean isRefusingCopies(long routeKey) {
+    return runtime.pinnedMemory.isExhausted()
+        || sender.isRefusingCopies(routeKey)
+        || isDestinationOutOfSpace(routeKey);
+  }
+
   /** Returns whether the shard of {@code routeKey} has reported that its queue refuses sends. */
   public boolean hasReportedRefusal(long routeKey) {
     return sender.hasReportedRefusal(routeKey);

@@ -78,6 +78,12 @@ final class TransferSender {
     return stream != null && stream.isRefusingSends(RouteKeys.getQueueId(routeKey));
   }
 
+  boolean isRefusingCopies(long routeKey) {
+    TransferStream stream = findStream(routeKey);
+    return stream != null
+        && (stream.isWindowFull() || stream.hasReportedFullDisk(RouteKeys.getQueueId(routeKey)));
+  }
+
   boolean hasReportedRefusal(long routeKey) {
     TransferStream stream = findStream(routeKey);
     return stream != null && stream.hasReportedRefusal(RouteKeys.getQueueId(routeKey));

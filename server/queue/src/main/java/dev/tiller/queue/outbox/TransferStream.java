@@ -94,7 +94,11 @@ final class TransferStream {
   }
 
   boolean isRefusingSends(int queueId) {
-    return unsentBytes >= runtime.sizes.maxWindowBytes() || hasReportedRefusal(queueId);
+    return isWindowFull() || hasReportedRefusal(queueId);
+  }
+
+  boolean isWindowFull() {
+    return unsentBytes >= runtime.sizes.maxWindowBytes();
   }
 
   boolean hasReportedRefusal(int queueId) {

@@ -6,6 +6,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.ProducerNameMetrics;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.topic.TopicExpander;
 import dev.tiller.shard.TicketIssuer;
 
 /** The parts of a shard that deal with producer sessions, over one session cache. */
@@ -21,7 +22,8 @@ public final class Producers {
       ShardMetadata metadata,
       Outbox outbox,
       MessageWriter writer,
-      SendAdmission admission) {
+      SendAdmission admission,
+      TopicExpander topics) {
     SessionTable sessions = new SessionTable(runtime, metadata);
     int maxNameCount = runtime.sizes.maxNamedProducers();
     ProducerNameMetrics.Usage usage = runtime.metrics.producerNames.addShard(maxNameCount);
@@ -34,7 +36,7 @@ public final class Producers {
         new SessionHandler(
             runtime, metadata, sessions, trimmer, openSigner, names, outbox, tickets);
     sendHandler =
-        new SendHandler(runtime, sessions, trimmer, openSigner, outbox, writer, admission);
+        new SendHandler(runtime, sessions, trimmer, openSigner, outbox, writer, admission, topics);
     admin = new ProducerAdmin(runtime, sessions, names, outbox, tickets);
   }
 }

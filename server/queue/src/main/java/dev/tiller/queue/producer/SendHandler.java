@@ -4,6 +4,7 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -17,9 +18,11 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.topic.TopicExpander;
+import dev.tiller.queue.topic.TopicExpander.Expansion;
 import dev.tiller.shard.Call;
-import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,7 @@ public final class SendHandler {
   private final Outbox outbox;
   private final MessageWriter writer;
   private final SendAdmission admission;
+  private final TopicExpander topics;
 
   SendHandler(
       ShardRuntime runtime,
@@ -46,7 +50,8 @@ public final class SendHandler {
       OpenSigner openSigner,
       Outbox outbox,
       MessageWriter writer,
-      SendAdmission admission) {
+      SendAdmission admission,
+      TopicExpander topics) {
     this.runtime = runtime;
     this.sessions = sessions;
     this.trimmer = trimmer;
@@ -54,6 +59,7 @@ public final class SendHandler {
     this.outbox = outbox;
     this.writer = writer;
     this.admission = admission;
+    this.topics = topics;
   }
 
   /** Handles a {@link SendView}, and runs {@code onReleased} once its messages have left memory. */
@@ -68,16 +74,18 @@ public final class SendHandler {
     RowKey sessionKey = Session.getRowKey(send.session());
     Session readySession = sessions.findReadySession(sessionKey);
     DepthReservation reservation = admission.createReservation(send.messages());
+    Expansion expansion = topics.expandMessages(send.messages());
+    List<MessageView> messages = expansion == null ? send.messages() : expansion.getMessages();
     if (readySession != null
         && reservation == null
         && runtime.batchGate.isOpen()
-        && writer.canStoreNow(send.messages())) {
+        && writer.canStoreNow(messages)) {
       sessions.pinUntilCommit(readySession);
-      answerSend(call, readySession, null, throttled, onReleased);
+      answerSend(call, readySession, null, expansion, throttled, onReleased);
       return;
     }
     DependentTask operation = new DependentTask(runtime.batchGate);
-    KeyPins pins = writer.pinKeys(send.messages(), operation);
+    KeyPins pins = writer.pinKeys(messages, operation);
     if (reservation != null) {
       reservation.reserveCapacity(operation);
     }
@@ -89,7 +97,7 @@ public final class SendHandler {
           if (ShardRuntime.failIfRevoked(call)) {
             onReleased.run();
           } else {
-            answerSend(call, session, reservation, throttled, onReleased);
+            answerSend(call, session, reservation, expansion, throttled, onReleased);
           }
           pins.releaseKeys();
           if (reservation != null && getLastSequence(session) != lastSequence) {
@@ -108,9 +116,10 @@ public final class SendHandler {
       Call call,
       Session session,
       @Nullable DepthReservation reservation,
+      @Nullable Expansion expansion,
       boolean throttled,
       Runnable onReleased) {
-    Response response = executeSend(call, session, reservation, throttled);
+    Response response = executeSend(call, session, reservation, expansion, throttled);
     runtime.store.afterCommit(onReleased);
     Runnable answer = () -> call.respond(response);
     if (response.hasSend() || session.row == null) {
@@ -127,7 +136,7 @@ public final class SendHandler {
     }
     for (int index = 0; failure == null && index < send.messages().size(); index++) {
       int queueId = getQueueId(send, index);
-      failure = runtime.checkAccess(call.getPrincipal(), Principal.Right.SEND, queueId);
+      failure = runtime.checkSendAccess(call.getPrincipal(), queueId);
       if (failure != null && failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
         failure = null;
       }
@@ -139,7 +148,11 @@ public final class SendHandler {
   }
 
   private Response executeSend(
-      Call call, Session session, @Nullable DepthReservation reservation, boolean throttled) {
+      Call call,
+      Session session,
+      @Nullable DepthReservation reservation,
+      @Nullable Expansion expansion,
+      boolean throttled) {
     SendView send = call.getSend();
     SessionRow row = session.row;
     Failure rollbackFailure = openSigner.checkRollback(session, send);
@@ -153,16 +166,20 @@ public final class SendHandler {
     int duplicateCount = (int) Math.min(send.messages().size(), Math.max(0, storedCount));
     Failure failure = checkSession(call, send, row);
     if (failure == null) {
-      failure = checkAdmission(session, send, reservation, duplicateCount);
+      failure = checkAdmission(session, send, reservation, expansion, duplicateCount);
     }
     if (failure != null) {
       return Response.newBuilder().setFailure(failure).build();
     }
 
-    for (int index = duplicateCount; index < send.messages().size(); index++) {
-      writer.storeMessage(send.messages().get(index), null);
+    if (expansion != null) {
+      expansion.storeSend(session.rowKey, duplicateCount);
+    } else {
+      for (int index = duplicateCount; index < send.messages().size(); index++) {
+        writer.storeMessage(send.messages().get(index), null);
+      }
+      writer.forwardMessages(session.rowKey);
     }
-    writer.forwardMessages(session.rowKey);
     sessions.writeRow(
         session,
         row.toBuilder()
@@ -208,7 +225,15 @@ public final class SendHandler {
   }
 
   private @Nullable Failure checkAdmission(
-      Session session, SendView send, @Nullable DepthReservation reservation, int firstIndex) {
+      Session session,
+      SendView send,
+      @Nullable DepthReservation reservation,
+      @Nullable Expansion expansion,
+      int firstIndex) {
+    Failure sizeFailure = expansion == null ? null : expansion.checkSize();
+    if (sizeFailure != null && firstIndex < send.messages().size()) {
+      return sizeFailure;
+    }
     for (int index = firstIndex; index < send.messages().size(); index++) {
       if (runtime.catalog.isDeleted(getQueueId(send, index))) {
         // Skipping the message would consume its sequence, and its resend would be a "duplicate".
@@ -218,7 +243,9 @@ public final class SendHandler {
       }
       long routeKey = send.messages().get(index).routeKey();
       Failure refusal =
-          admission.checkSend(session.rowKey, routeKey, send.messages().size(), reservation);
+          expansion != null && expansion.isTopic(index)
+              ? expansion.checkCopies(session.rowKey, index)
+              : admission.checkSend(session.rowKey, routeKey, send.messages().size(), reservation);
       if (refusal != null) {
         admission.recordRefusal(routeKey);
         runtime.metrics.overloadedSends.increment();

@@ -10,7 +10,6 @@ import dev.tiller.queue.flow.ShardFlows;
 import dev.tiller.queue.flow.TokenBucket;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
-import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -118,7 +117,7 @@ public final class SendScheduler {
       return RouteKeys.MISSING_QUEUE_ID;
     }
     int queueId = RouteKeys.getQueueId(send.messages().get(0).routeKey());
-    return runtime.checkAccess(call.getPrincipal(), Principal.Right.SEND, queueId) == null
+    return runtime.checkSendAccess(call.getPrincipal(), queueId) == null
         ? queueId
         : RouteKeys.MISSING_QUEUE_ID;
   }

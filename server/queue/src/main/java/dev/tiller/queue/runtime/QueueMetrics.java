@@ -17,6 +17,8 @@ public final class QueueMetrics {
   public final Counter idempotencyConflicts;
   public final Counter expiredIdempotencyKeys;
   public final Counter trimmedIdempotencyRecords;
+  public final Counter topicCopies;
+  public final Counter unmatchedTopicMessages;
   public final Counter deadLetteredMessages;
   public final Counter expiredMessages;
   public final Counter deferredMessages;
@@ -46,6 +48,7 @@ public final class QueueMetrics {
   public final LongAdder activeLeases = new LongAdder();
   public final LongAdder currentParkedKeys = new LongAdder();
   public final LongAdder outboxRecords = new LongAdder();
+  public final LongAdder queuesAboveMaxDepth = new LongAdder();
   public final LongAdder rolledBackShards = new LongAdder();
 
   /** The queues whose state the leaders have in memory. */
@@ -59,6 +62,8 @@ public final class QueueMetrics {
     idempotencyConflicts = registry.counter("tiller.idempotency.conflicts");
     expiredIdempotencyKeys = registry.counter("tiller.idempotency.keys.expired");
     trimmedIdempotencyRecords = registry.counter("tiller.idempotency.records.trimmed");
+    topicCopies = registry.counter("tiller.topic.copies");
+    unmatchedTopicMessages = registry.counter("tiller.topic.messages.unmatched");
     deadLetteredMessages = registry.counter("tiller.messages.dead.lettered");
     expiredMessages = registry.counter("tiller.messages.expired");
     deferredMessages = registry.counter("tiller.messages.deferred");
@@ -94,6 +99,7 @@ public final class QueueMetrics {
             .register(registry);
     Gauge.builder("tiller.leases.active", activeLeases::sum).register(registry);
     Gauge.builder("tiller.keys.parked.current", currentParkedKeys::sum).register(registry);
+    Gauge.builder("tiller.queues.above.max.depth", queuesAboveMaxDepth::sum).register(registry);
     Gauge.builder("tiller.outbox.records", outboxRecords::sum).register(registry);
     Gauge.builder("tiller.shards.rolled.back", rolledBackShards::sum)
         .description("Shards that have stopped after a rollback, and need tiller cluster recover")

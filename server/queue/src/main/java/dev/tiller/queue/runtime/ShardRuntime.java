@@ -3,6 +3,7 @@ package dev.tiller.queue.runtime;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
@@ -212,7 +213,7 @@ public final class ShardRuntime {
   public @Nullable Failure checkOptions(MessageView message) {
     return message.hasOptions()
         ? catalog.checkFeatureLevel(
-            FeatureLevel.V4, message.isTimer() ? "a timer" : "a message with a TTL or a topic")
+            FeatureLevel.V4, message.isTimer() ? "a timer" : "a message with a TTL")
         : null;
   }
 
@@ -222,6 +223,23 @@ public final class ShardRuntime {
     return queue != null && principal.canSeeQueue(queue.getName())
         ? "\"" + queue.getName() + "\""
         : Integer.toString(queueId);
+  }
+
+  /** Does {@link #checkAccess} for a send or an output, which may name a topic. */
+  public @Nullable Failure checkSendAccess(Principal principal, int queueId) {
+    QueueDescriptor topic = catalog.hasTopics() ? catalog.findTopic(queueId) : null;
+    if (topic == null) {
+      return checkAccess(principal, Principal.Right.SEND, queueId);
+    }
+    String name = topic.getName();
+    return principal.hasRight(Principal.Right.SEND, name)
+        ? null
+        : Failures.create(
+            FailureCode.PERMISSION_DENIED,
+            "\"%s\" lacks the SEND right on %s"
+                .formatted(
+                    principal.getName(),
+                    principal.canSeeQueue(name) ? Topics.describeName(name) : "topic " + queueId));
   }
 
   /** Does {@link #checkAccess} for a read of state, which either of two rights allows. */

@@ -12,4 +12,7 @@ interface DrainedActor {
 
   /** Returns what must still happen although the queues are empty, or null. */
   @Nullable String findMissingEffect();
+
+  /** Reports what must not have happened, once every operation has its outcome. */
+  default void checkUnexpectedEffects() {}
 }

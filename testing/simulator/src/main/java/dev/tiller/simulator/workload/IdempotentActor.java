@@ -23,9 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Repeats idempotent sends from two clients, within and after a window of a second or two. All
  * receipts and deliveries of one send must have one message ID and one content.
  */
-final class IdempotentActor {
-  static final String QUEUE = "idempotent";
-
+final class IdempotentActor implements DrainedActor {
+  private static final String QUEUE = "idempotent";
   private static final int KEY_COUNT = 6;
   private static final int MAX_STEP_GAP_MS = 300;
 
@@ -65,7 +64,13 @@ final class IdempotentActor {
     scheduler = traffic.getScheduler();
   }
 
-  void startSteps() {
+  @Override
+  public List<String> listQueues() {
+    return List.of(QUEUE);
+  }
+
+  @Override
+  public void startSteps() {
     traffic.repeatStep("set-idempotency-window", 10 * MAX_STEP_GAP_MS, this::setWindow);
     for (TillerClient client : clients) {
       traffic.repeatStep("start-idempotent", MAX_STEP_GAP_MS, () -> startSends(client));
@@ -73,8 +78,8 @@ final class IdempotentActor {
     traffic.repeatStep("receive-idempotent", MAX_STEP_GAP_MS, this::receiveMessages);
   }
 
-  /** Returns why the final check cannot pass yet, or null. */
-  @Nullable String findMissingMessage() {
+  @Override
+  public @Nullable String findMissingEffect() {
     return pendingCount > 0
         ? "an idempotent send has no outcome"
         : sends.stream()
@@ -85,7 +90,8 @@ final class IdempotentActor {
   }
 
   /** Checks that no refused send was stored. */
-  void checkRefusals() {
+  @Override
+  public void checkUnexpectedEffects() {
     for (Send send : sends) {
       if (send.messageId != null && send.possibleCounts[send.variant] == 0) {
         scheduler.reportViolation("P6: idempotent send " + send.number + " was refused and stored");
@@ -147,7 +153,7 @@ final class IdempotentActor {
     pendingCount--;
     recordMessage(send, variant, receipt.messageId());
     if (!receipt.duplicate() && send.reportedAsNew) {
-      scheduler.reportViolation("P2: idempotent send " + send.number + " was new twice");
+      scheduler.reportViolation("P7: idempotent send " + send.number + " was new twice");
     }
     send.reportedAsNew |= !receipt.duplicate();
   }
@@ -165,7 +171,7 @@ final class IdempotentActor {
   private void recordMessage(Send send, int variant, String messageId) {
     if (send.messageId != null && !(send.messageId.equals(messageId) && send.variant == variant)) {
       scheduler.reportViolation(
-          "P2: idempotent send %d has the ID %s with content %d, and the ID %s with content %d"
+          "P7: idempotent send %d has the ID %s with content %d, and the ID %s with content %d"
               .formatted(send.number, send.messageId, send.variant, messageId, variant));
     }
     send.messageId = messageId;

@@ -35,7 +35,6 @@ public final class Workload {
   private final RemovalHistory removals;
   private final RevocationActor revocation;
   private final boolean usesStateTtl;
-  private @Nullable IdempotentActor idempotentActor;
   private @Nullable BackupActor backupActor;
   private final List<DrainedActor> drainedActors = new ArrayList<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
@@ -77,12 +76,8 @@ public final class Workload {
           cluster.getAdmin().createQueue(DeletionActor.SOURCE_QUEUE, RemovalActor.OPTIONS));
       new DeletionActor(cluster, traffic, monitor, createOperatorClient()).startSteps();
     }
-    if (scheduler.drawChance(0.4)) {
-      cluster.awaitResult(
-          cluster.getAdmin().createQueue(IdempotentActor.QUEUE, RemovalActor.OPTIONS));
-      idempotentActor = new IdempotentActor(traffic, List.of(client, createOperatorClient()));
-      idempotentActor.startSteps();
-    }
+    startSometimes(() -> new IdempotentActor(traffic, List.of(client, createOperatorClient())));
+    startSometimes(() -> new TopicActor(traffic, createOperatorClient(), client.getAdminClient()));
     startSometimes(() -> new TimerActor(cluster, traffic));
     startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new DeliveryRateActor(traffic, createOperatorClient()));
@@ -149,9 +144,7 @@ public final class Workload {
       backupActor.verifyOriginal();
     }
     removals.checkDrainedQueue();
-    if (idempotentActor != null) {
-      idempotentActor.checkRefusals();
-    }
+    drainedActors.forEach(DrainedActor::checkUnexpectedEffects);
     if (usesStateTtl) {
       // Each sweep writes a log entry, and the comparison of replicas needs idle shards.
       cluster.awaitResult(
@@ -237,9 +230,6 @@ public final class Workload {
     // A redrive in progress can make either queue look empty, but not twice in a row.
     queues.addAll(
         List.of(History.formatQueueName(Traffic.REDRIVEN_QUEUE), QueueOperator.DEAD_LETTER_QUEUE));
-    if (idempotentActor != null) {
-      queues.add(IdempotentActor.QUEUE);
-    }
     drainedActors.forEach(actor -> queues.addAll(actor.listQueues()));
     for (String queue : queues) {
       QueueStats stats =
@@ -258,7 +248,7 @@ public final class Workload {
         return problem;
       }
     }
-    return idempotentActor == null ? null : idempotentActor.findMissingMessage();
+    return null;
   }
 
   /** Returns why the run is not over, or else null after recording the final states. */

@@ -1,0 +1,223 @@
+package dev.tiller.queue.topic;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Topics;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Header;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.TopicSubscription;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.enqueue.SendAdmission;
+import dev.tiller.queue.flow.ShardFlows;
+import dev.tiller.queue.ordering.LoadSampler;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.RowKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a message for a topic by one copy for each matching subscription. That happens on the
+ * shard that deduplicates the request, and the copies join the log entry that decides it. A retry
+ * therefore neither repeats nor omits a copy, whatever the subscriptions are by then.
+ */
+public final class TopicExpander {
+  private final ShardRuntime runtime;
+  private final MessageWriter writer;
+  private final SendAdmission admission;
+  private final LoadSampler loadSampler;
+
+  /** Creates an expander. */
+  public TopicExpander(
+      ShardRuntime runtime,
+      MessageWriter writer,
+      SendAdmission admission,
+      LoadSampler loadSampler) {
+    this.runtime = runtime;
+    this.writer = writer;
+    this.admission = admission;
+    this.loadSampler = loadSampler;
+  }
+
+  /** Chooses the subscriptions, or returns null if no message names a topic that is known here. */
+  public @Nullable Expansion expandMessages(List<MessageView> messages) {
+    if (runtime.catalog.hasTopics()) {
+      for (int index = 0; index < messages.size(); index++) {
+        if (findTopic(messages.get(index)) != null) {
+          return new Expansion(messages);
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable QueueDescriptor findTopic(MessageView message) {
+    return runtime.catalog.findTopic(RouteKeys.getQueueId(message.routeKey()));
+  }
+
+  private boolean isQueueDeleted(MessageView message) {
+    return runtime.catalog.isDeleted(RouteKeys.getQueueId(message.routeKey()));
+  }
+
+  /** What the messages of one request become. Indexes refer to those original messages. */
+  public final class Expansion {
+    private final List<MessageView> originals;
+    private final List<MessageView> results = new ArrayList<>();
+
+    /** Message i has become the results from {@code offsets[i]} to {@code offsets[i + 1]}. */
+    private final int[] offsets;
+
+    private final BitSet topicIndexes = new BitSet();
+    private long sizeBytes;
+
+    private Expansion(List<MessageView> originals) {
+      this.originals = originals;
+      offsets = new int[originals.size() + 1];
+      for (int index = 0; index < originals.size(); index++) {
+        MessageView message = originals.get(index);
+        QueueDescriptor topic = findTopic(message);
+        topicIndexes.set(index, topic != null);
+        if (topic == null) {
+          results.add(message);
+        } else if (!isTooLarge()) {
+          addCopies(message, topic.getTopic().getSubscriptionsList());
+        }
+        offsets[index + 1] = results.size();
+        sizeBytes += (long) message.getSizeBytes() * (offsets[index + 1] - offsets[index]);
+      }
+    }
+
+    private void addCopies(MessageView message, List<TopicSubscription> subscriptions) {
+      List<Header> headers = null;
+      for (TopicSubscription subscription : subscriptions) {
+        if (headers == null && subscription.getHeaderEqualsCount() > 0) {
+          headers = message.content().copyHeaders();
+        }
+        if ((headers == null || headers.containsAll(subscription.getHeaderEqualsList()))
+            && !runtime.catalog.isDeleted(subscription.getQueueId())) {
+          // A key has the same hash in every queue.
+          results.add(
+              message.withRouteKey(
+                  RouteKeys.ofHash(subscription.getQueueId(), (int) message.routeKey())));
+        }
+      }
+    }
+
+    private boolean isTooLarge() {
+      return results.size() > Topics.MAX_COPIES_PER_REQUEST
+          || sizeBytes > Topics.MAX_COPY_BYTES_PER_REQUEST;
+    }
+
+    /** Returns whether the message at {@code index} has been replaced by its copies. */
+    public boolean isTopic(int index) {
+      return topicIndexes.get(index);
+    }
+
+    /** Returns the messages whose keys the request needs. One that is too large needs none. */
+    public List<MessageView> getMessages() {
+      return isTooLarge() ? List.of() : results;
+    }
+
+    /**
+     * Returns the refusal of a request with too many copies, or null. It must not apply to a
+     * duplicate, which may have been stored when the topic had fewer subscriptions.
+     */
+    public @Nullable Failure checkSize() {
+      return isTooLarge()
+          ? Failures.create(
+              FailureCode.TOO_LARGE,
+              "the request's topics make over %d copies or %d bytes of it; send fewer messages at once"
+                  .formatted(Topics.MAX_COPIES_PER_REQUEST, Topics.MAX_COPY_BYTES_PER_REQUEST))
+          : null;
+    }
+
+    /** Returns why the copies of a sent message cannot be stored now, or null. */
+    public @Nullable Failure checkCopies(RowKey owner, int index) {
+      Failure failure = null;
+      for (int offset = offsets[index]; failure == null && offset < offsets[index + 1]; offset++) {
+        failure = admission.checkCopy(owner, results.get(offset).routeKey(), results.size());
+      }
+      return failure;
+    }
+
+    /** Returns the outputs of a commit, without the copies for queues deleted since. */
+    public List<MessageView> listOutputs() {
+      return listResults(0, originals.size());
+    }
+
+    /** Counts the copies of a commit that has been written. */
+    public void recordOutputs() {
+      recordCopies(0, originals.size());
+    }
+
+    /** Stores a producer's messages from {@code firstIndex} on, in order. */
+    public void storeSend(RowKey owner, int firstIndex) {
+      for (int index = firstIndex; index < originals.size(); ) {
+        int endIndex = topicIndexes.nextClearBit(index);
+        if (endIndex == index) {
+          writer.storeMessage(originals.get(index++), null);
+        } else {
+          writer.forwardMessages(owner);
+          storeCopies(owner, index, endIndex, null);
+          index = endIndex;
+        }
+      }
+      writer.forwardMessages(owner);
+    }
+
+    /**
+     * Stores the copies of the sent messages from {@code firstIndex} to before {@code endIndex}, so
+     * that none is delivered before all have their positions.
+     */
+    public void storeCopies(
+        RowKey owner, int firstIndex, int endIndex, @Nullable TransferRecord extras) {
+      writer.storeCopies(owner, listResults(firstIndex, endIndex), extras);
+      recordCopies(firstIndex, endIndex);
+      for (int index = firstIndex; index < endIndex; index++) {
+        MessageView message = originals.get(index);
+        // The send has paid for one copy.
+        long furtherCount = Math.max(0, countCopies(index) - 1);
+        runtime
+            .flows
+            .getSendFlow(RouteKeys.getQueueId(message.routeKey()))
+            .chargeCost(
+                ShardFlows.computeStoreCost(furtherCount, furtherCount * message.getSizeBytes()));
+        if (runtime.range.contains(message.routeKey())) {
+          // Forwarding is this shard's load, by which the topic's range is split.
+          loadSampler.recordOperations(message.routeKey(), Math.max(1, countCopies(index)));
+        }
+      }
+    }
+
+    private int countCopies(int index) {
+      return offsets[index + 1] - offsets[index];
+    }
+
+    private List<MessageView> listResults(int firstIndex, int endIndex) {
+      List<MessageView> liveResults = new ArrayList<>(offsets[endIndex] - offsets[firstIndex]);
+      for (int offset = offsets[firstIndex]; offset < offsets[endIndex]; offset++) {
+        if (!isQueueDeleted(results.get(offset))) {
+          liveResults.add(results.get(offset));
+        }
+      }
+      return liveResults;
+    }
+
+    private void recordCopies(int firstIndex, int endIndex) {
+      int copyCount = 0;
+      for (int index = firstIndex; index < endIndex; index++) {
+        if (isTopic(index) && countCopies(index) == 0) {
+          runtime.metrics.unmatchedTopicMessages.increment();
+        } else if (isTopic(index)) {
+          copyCount += countCopies(index);
+        }
+      }
+      runtime.metrics.topicCopies.increment(copyCount);
+    }
+  }
+}
