@@ -8,6 +8,14 @@ from base64 import b64decode
 import tiller
 
 
+def parse_destination(name):
+    return tiller.Topic(name[1:]) if name.startswith("#") else name
+
+
+def parse_message(fields):
+    return fields | {"queue": parse_destination(fields["queue"]), "body": b64decode(fields["body"])}
+
+
 class Driver:
     def connect(self, urls, bootstrap, send_timeout_ms):
         self.client = tiller.Client(urls, send_timeout=send_timeout_ms / 1000, trace_context=dict)
@@ -21,14 +29,19 @@ class Driver:
 
     def send(self, messages):
         for message in messages:
-            self.futures.append(
-                self.producer.send(**message | {"body": b64decode(message["body"])})
-            )
+            self.futures.append(self.producer.send(**parse_message(message)))
 
     def send_idempotent(self, message, idempotency_key):
-        fields = message | {"body": b64decode(message["body"])}
+        fields = parse_message(message)
         receipt = self.client.send_idempotent(**fields, idempotency_key=idempotency_key)
         return [receipt.message_id, receipt.duplicate]
+
+    def subscribe(self, topic, queue, header_equals):
+        self.client.put_topic(topic)
+        self.client.put_subscription(topic, queue, header_equals)
+
+    def unsubscribe(self, topic, queue):
+        self.client.delete_subscription(topic, queue)
 
     def flush(self):
         self.producer.flush()
@@ -51,7 +64,7 @@ class Driver:
             if "delete_state" in message.headers:
                 transaction.delete_state()
             transaction.send(
-                message.headers.get("output_queue", output_queue),
+                parse_destination(message.headers.get("output_queue", output_queue)),
                 message.key,
                 message.body,
                 headers={"count": str(count), "attempt": str(message.attempt)},

@@ -9,7 +9,15 @@ import {
   type IdempotentSendOptions,
 } from "./idempotent.js";
 import { checkLimits } from "./limits.js";
-import { type Content, decodeState, encodeMessage, type SendOptions } from "./messages.js";
+import {
+  type Content,
+  decodeState,
+  encodeMessage,
+  type SendOptions,
+  describeDestination,
+  type Destination,
+  checkHeaders,
+} from "./messages.js";
 import { NamedProducer, Producer, type ProducerSettings } from "./producer.js";
 import { retryRequest } from "./retry.js";
 import { AnonymousSession, EpochSession, type OpenReply } from "./session.js";
@@ -88,7 +96,7 @@ export class Client extends Closeable {
    * its window. Rejects with CONFLICT if that message had other content.
    */
   async sendIdempotent(
-    queue: string,
+    queue: Destination,
     key: string | null,
     body: Content,
     { idempotencyKey, createdAtMs, ...sendOptions }: IdempotentSendOptions,
@@ -101,7 +109,8 @@ export class Client extends Closeable {
     const message = encodeMessage(queue, key, body, options);
     checkLimits(queue, key, body, options);
     const content = addIdempotency(message, idempotencyKey, createdAtMs);
-    const path = formatPath("queues", queue, "messages");
+    const [kind, name] = describeDestination(queue);
+    const path = formatPath(`${kind}s`, name, "messages");
     const reply = await retryRequest(
       (timeoutMs) =>
         this.transport.sendRequest<{ message_id: string; duplicate: boolean }>(
@@ -148,6 +157,27 @@ export class Client extends Closeable {
     return this.readApi(formatPath("queues", queue));
   }
 
+  /** Creates a topic or changes its `idempotency_window_ms`, and returns its HTTP fields. */
+  async putTopic(topic: string, settings: QueueFields = {}): Promise<Record<string, unknown>> {
+    return this.writeWithTicket("PUT", formatPath("topics", topic), settings);
+  }
+
+  /** Gives `queue` a copy of each later message of `topic` that has all of `headerEquals`. */
+  async putSubscription(
+    topic: string,
+    queue: string,
+    headerEquals: Readonly<Record<string, string>> = {},
+  ): Promise<void> {
+    checkHeaders(headerEquals);
+    const path = formatPath("topics", topic, "subscriptions", queue);
+    await this.writeWithTicket("PUT", path, { header_equals: headerEquals });
+  }
+
+  /** Ends a subscription, if it exists. */
+  async deleteSubscription(topic: string, queue: string): Promise<void> {
+    await this.writeWithTicket("DELETE", formatPath("topics", topic, "subscriptions", queue));
+  }
+
   protected override async finishWork(timeoutMs: number): Promise<void> {
     this.closing = true;
     const deadline = performance.now() + timeoutMs;
@@ -164,8 +194,8 @@ export class Client extends Closeable {
   }
 
   /** Makes a write whose late copy cannot undo a later one. */
-  private writeWithTicket<T>(method: string, path: string, body: object): Promise<T> {
-    const content = JSON.stringify(body);
+  private writeWithTicket<T>(method: string, path: string, body?: object): Promise<T> {
+    const content = body ? JSON.stringify(body) : "";
     let ticket = "";
     return this.retryAttempt(async () => {
       // The first request may only fetch the ticket.

@@ -3,7 +3,7 @@
 export { Client, type ClientOptions, type QueueFields } from "./client.js";
 export { type ErrorCode, TillerError } from "./errors.js";
 export type { IdempotentReceipt, IdempotentSendOptions } from "./idempotent.js";
-export type { Content, Message, SendOptions } from "./messages.js";
+export type { Content, Destination, Message, SendOptions } from "./messages.js";
 export type { NamedProducer, Producer } from "./producer.js";
 export type { TraceHeaders } from "./tracing.js";
 export type { Handler, Transaction } from "./transaction.js";

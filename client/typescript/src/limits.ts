@@ -1,5 +1,11 @@
 import { TillerError } from "./errors.js";
-import { checkText, type Content, type SendOptions } from "./messages.js";
+import {
+  checkText,
+  type Content,
+  type SendOptions,
+  describeDestination,
+  type Destination,
+} from "./messages.js";
 
 const QUEUE_NAME_FORMAT = /^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,199}$/;
 const MAX_BODY_BYTES = 1 << 20;
@@ -10,16 +16,17 @@ const MAX_DELAY_MS = 366 * 86_400_000;
 
 /** Checks the brokers' limits. A broker refuses a whole batch for one message that exceeds them. */
 export function checkLimits(
-  queue: string,
+  queue: Destination,
   key: string | null,
   body: Content,
   { headers, delayMs = 0 }: SendOptions = {},
 ): void {
-  if (!QUEUE_NAME_FORMAT.test(queue)) {
-    const name = JSON.stringify(queue.slice(0, 200));
+  const [kind, name] = describeDestination(queue);
+  if (!QUEUE_NAME_FORMAT.test(name)) {
+    const excerpt = JSON.stringify(name.slice(0, 200));
     throw new TillerError(
       "INVALID_REQUEST",
-      `queue is ${name} but must match ${QUEUE_NAME_FORMAT}`,
+      `${kind} is ${excerpt} but must match ${QUEUE_NAME_FORMAT}`,
     );
   }
   if (key === "") {

@@ -6,6 +6,16 @@ const MAX_TTL_MS = 3650 * 86_400_000;
 /** A body or state. A string is stored as UTF-8. */
 export type Content = string | Uint8Array;
 
+/** The name of a queue, or a topic, of whose messages each matching subscription gets one copy. */
+export type Destination = string | { readonly topic: string };
+
+/** Returns the JSON field that names a destination, and its value. */
+export function describeDestination(destination: Destination): ["queue" | "topic", string] {
+  return typeof destination === "object" && destination !== null
+    ? ["topic", destination.topic]
+    : ["queue", destination];
+}
+
 export interface SendOptions {
   headers?: Readonly<Record<string, string>>;
   /** The message is delivered no earlier than this long after it is stored. */
@@ -87,17 +97,18 @@ export function encodeContent(name: string, content: Content): string {
 
 /** Returns the JSON object of a send or an output. */
 export function encodeMessage(
-  queue: string,
+  queue: Destination,
   key: string | null,
   body: Content,
   options: SendOptions = {},
 ): string {
   checkOptionNames(options, ["headers", "delayMs", "ttlMs"]);
   const { headers, delayMs, ttlMs } = options;
-  if (typeof queue !== "string" || (typeof key !== "string" && key !== null)) {
-    throw new TypeError("queue must be a string, and key must be a string or null");
+  const [kind, name] = describeDestination(queue);
+  if (typeof name !== "string" || (typeof key !== "string" && key !== null)) {
+    throw new TypeError(`${kind} must be a string, and key must be a string or null`);
   }
-  let fields = `"queue":${JSON.stringify(queue)},"key":${JSON.stringify(key)}`;
+  let fields = `"${kind}":${JSON.stringify(name)},"key":${JSON.stringify(key)}`;
   if (headers) {
     checkHeaders(headers);
     fields += `,"headers":${JSON.stringify(headers)}`;

@@ -11,9 +11,9 @@ import {
   UnconfirmedRefusalError,
 } from "./errors.js";
 import { checkLimits } from "./limits.js";
-import { type Content, encodeMessage, type SendOptions } from "./messages.js";
+import { type Content, encodeMessage, type SendOptions, type Destination } from "./messages.js";
 import type { RetryOptions } from "./retry.js";
-import type { EpochSession, Session } from "./session.js";
+import { type EpochSession, type Session, TOPIC_PREFIX } from "./session.js";
 import { addTraceContext, type TraceHeaders } from "./tracing.js";
 
 const MAX_BATCH_COUNT = 5000;
@@ -36,6 +36,7 @@ export interface ProducerSettings {
 }
 
 interface PendingSend {
+  /** The name of the queue, or TOPIC_PREFIX and that of the topic. */
   queue: string;
   encoded: string;
   deadline: number;
@@ -70,7 +71,12 @@ export class Producer extends Closeable {
    * Resolves when the message is saved, or rejects with a TillerError: with OVERLOADED at once if
    * the send buffer is full. A message whose `key` is null has no order and no state.
    */
-  send(queue: string, key: string | null, body: Content, options?: SendOptions): Promise<void> {
+  send(
+    queue: Destination,
+    key: string | null,
+    body: Content,
+    options?: SendOptions,
+  ): Promise<void> {
     return new Promise((resolve, reject) => {
       try {
         if (this.settings.traceContext) {
@@ -79,7 +85,8 @@ export class Producer extends Closeable {
         const encoded = encodeMessage(queue, key, body, options);
         checkLimits(queue, key, body, options);
         const deadline = performance.now() + this.settings.sendTimeoutMs;
-        this.enqueueSend({ queue, encoded, deadline, resolve, reject });
+        const name = typeof queue === "string" ? queue : TOPIC_PREFIX + queue.topic;
+        this.enqueueSend({ queue: name, encoded, deadline, resolve, reject });
       } catch (error) {
         this.onSendFailed?.(error, false);
         throw error;

@@ -10,6 +10,9 @@ import {
 import { type RetryOptions, retryRequest } from "./retry.js";
 import { formatPath, type Transport } from "./transport.js";
 
+/** Marks the name of a topic. No name of a queue starts with it. */
+export const TOPIC_PREFIX = "#";
+
 const CLOSE_TIMEOUT_MS = 1000;
 /** Allows for a shard's clock that advances in steps, or faster than this one. */
 const CLOCK_MARGIN_FACTOR = 2;
@@ -165,7 +168,8 @@ export class AnonymousSession implements Session {
 
   private async openSession(queue: string, options: RetryOptions): Promise<EpochSession> {
     const path = formatPath("producers");
-    const reply = await callApi<OpenReply>(this.transport, path, { queue }, options);
+    const hint = queue.startsWith(TOPIC_PREFIX) ? {} : { queue };
+    const reply = await callApi<OpenReply>(this.transport, path, hint, options);
     return new EpochSession(this.transport, reply);
   }
 }

@@ -7,6 +7,7 @@ import {
   type Message,
   roundDelay,
   type SendOptions,
+  type Destination,
 } from "./messages.js";
 import { addTraceContext, type TraceHeaders } from "./tracing.js";
 
@@ -73,7 +74,7 @@ export class Transaction {
   }
 
   /** Adds an output, which is stored if and only if the commit succeeds. */
-  send(queue: string, key: string | null, body: Content, options?: SendOptions): void {
+  send(queue: Destination, key: string | null, body: Content, options?: SendOptions): void {
     if (this.traceContext) {
       options = addTraceContext(options, this.traceContext(), this.effects.message.headers);
     }

@@ -9,6 +9,8 @@ let producer;
 let outcomes;
 const deferredIds = new Set();
 
+const parseDestination = (name) => (name.startsWith("#") ? { topic: name.slice(1) } : name);
+
 function getErrorCode(error) {
   if (!(error instanceof TillerError)) {
     throw error;
@@ -39,7 +41,7 @@ async function handleMessage({ key, body, headers, attempt }, transaction, outpu
   if ("delete_state" in headers) {
     transaction.deleteState();
   }
-  transaction.send(headers.output_queue ?? outputQueue, key, body, {
+  transaction.send(parseDestination(headers.output_queue ?? outputQueue), key, body, {
     headers: { count: String(count), attempt: String(attempt) },
   });
   if (attempt === 1) {
@@ -73,15 +75,27 @@ const commands = {
   },
   send({ messages }) {
     for (const { queue, key, body, headers } of messages) {
-      const saved = producer.send(queue, key, Buffer.from(body, "base64"), { headers });
+      const saved = producer.send(parseDestination(queue), key, Buffer.from(body, "base64"), {
+        headers,
+      });
       outcomes.push(saved.then(() => "SAVED", getErrorCode));
     }
   },
   async send_idempotent({ message: { queue, key, body, headers }, idempotency_key }) {
     const options = { headers, idempotencyKey: idempotency_key };
-    const receipt = await client.sendIdempotent(queue, key, Buffer.from(body, "base64"), options);
+    const receipt = await client.sendIdempotent(
+      parseDestination(queue),
+      key,
+      Buffer.from(body, "base64"),
+      options,
+    );
     return [receipt.messageId, receipt.duplicate];
   },
+  async subscribe({ topic, queue, header_equals }) {
+    await client.putTopic(topic);
+    await client.putSubscription(topic, queue, header_equals);
+  },
+  unsubscribe: ({ topic, queue }) => client.deleteSubscription(topic, queue),
   async flush() {
     await producer.flush();
     return Promise.all(outcomes.splice(0));

@@ -3,7 +3,7 @@
 from ._client import Client
 from ._errors import ErrorCode, TillerError
 from ._idempotent import IdempotentReceipt
-from ._messages import Message
+from ._messages import Message, Topic
 from ._producer import NamedProducer, Producer
 from ._transaction import Handler, Transaction
 from ._worker import Worker
@@ -17,6 +17,7 @@ __all__ = [
     "NamedProducer",
     "Producer",
     "TillerError",
+    "Topic",
     "Transaction",
     "Worker",
 ]

@@ -16,7 +16,15 @@ from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
 from ._idempotent import IdempotentReceipt, add_idempotency
 from ._limits import check_limits
-from ._messages import JsonObject, decode_content, encode_json, encode_message, to_milliseconds
+from ._messages import (
+    Destination,
+    Topic,
+    JsonObject,
+    decode_content,
+    encode_json,
+    encode_message,
+    to_milliseconds,
+)
 from ._process import ProcessLocal
 from ._producer import NamedProducer, Producer, ProducerSettings
 from ._retry import retry_request
@@ -109,7 +117,7 @@ class Client(Closeable):
 
     def send_idempotent(
         self,
-        queue: str,
+        queue: Destination,
         key: str | None,
         body: bytes | str,
         *,
@@ -133,10 +141,11 @@ class Client(Closeable):
             headers = add_trace_context(headers, self._settings.trace_context())
         message = encode_message(queue, key, body, headers, delay, ttl)
         check_limits(queue, key, body, headers, delay, ttl)
+        segments = ("topics", queue.name) if isinstance(queue, Topic) else ("queues", queue)
         attempt = partial(
             self._resources.transport.send_request,
             "POST",
-            format_path("queues", queue, "messages"),
+            format_path(*segments, "messages"),
             add_idempotency(message, idempotency_key, created_at),
         )
         deadline = time.monotonic() + self._settings.send_timeout
@@ -205,6 +214,22 @@ class Client(Closeable):
     def get_queue(self, queue: str) -> dict[str, Any]:
         """Returns a queue's settings and counts under their HTTP names, such as "ready"."""
         return self._call_api("GET", format_path("queues", queue))
+
+    def put_topic(self, topic: str, **settings: int | str) -> dict[str, Any]:
+        """Creates a topic or changes its idempotency_window_ms, and returns its HTTP fields."""
+        return self._write_with_ticket("PUT", format_path("topics", topic), encode_json(settings))
+
+    def put_subscription(
+        self, topic: str, queue: str, header_equals: Mapping[str, str] | None = None
+    ) -> None:
+        """Gives `queue` a copy of each later message of `topic` that has all of `header_equals`."""
+        path = format_path("topics", topic, "subscriptions", queue)
+        body = encode_json({"header_equals": dict(header_equals or {})})
+        self._write_with_ticket("PUT", path, body)
+
+    def delete_subscription(self, topic: str, queue: str) -> None:
+        """Ends a subscription, if it exists."""
+        self._write_with_ticket("DELETE", format_path("topics", topic, "subscriptions", queue), b"")
 
     def wait_for_shutdown(self) -> None:
         """Blocks the main thread until SIGINT or SIGTERM, or until the client starts to close."""

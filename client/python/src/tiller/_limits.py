@@ -4,7 +4,7 @@ import re
 from collections.abc import Mapping
 
 from ._errors import TillerError
-from ._messages import encode_text, to_milliseconds
+from ._messages import Destination, Topic, encode_text, to_milliseconds
 
 QUEUE_NAME_FORMAT = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.:-]{0,199}")
 MAX_BODY_BYTES = 1 << 20
@@ -16,15 +16,16 @@ MAX_TTL_MS = 3650 * 86_400_000
 
 
 def check_limits(
-    queue: str,
+    queue: Destination,
     key: str | None,
     body: bytes | str,
     headers: Mapping[str, str] | None,
     delay: float,
     ttl: float = 0,
 ) -> None:
-    if not QUEUE_NAME_FORMAT.fullmatch(str(queue) if isinstance(queue, int) else queue):
-        detail = f"queue is {queue!r:.200} but must match {QUEUE_NAME_FORMAT.pattern}"
+    kind, name = ("topic", queue.name) if isinstance(queue, Topic) else ("queue", queue)
+    if not QUEUE_NAME_FORMAT.fullmatch(str(name) if isinstance(name, int) else name):
+        detail = f"{kind} is {name!r:.200} but must match {QUEUE_NAME_FORMAT.pattern}"
         raise TillerError("INVALID_REQUEST", detail)
     if key == "":
         raise TillerError("INVALID_REQUEST", "key must not be empty; use None for no key")

@@ -15,6 +15,16 @@ JsonObject = dict[str, Any]
 _format_json = json.JSONEncoder(ensure_ascii=False).encode
 
 
+@dataclass(frozen=True, slots=True)
+class Topic:
+    """Replaces the queue of a send or an output. Each matching subscription gets one copy."""
+
+    name: str
+
+
+Destination = str | Topic
+
+
 @dataclass(slots=True)
 class Message:
     """One delivery of a message."""
@@ -74,7 +84,7 @@ def encode_content(name: str, content: bytes | str) -> bytes:
 
 
 def encode_message(
-    queue: str,
+    queue: Destination,
     key: str | None,
     body: bytes | str,
     headers: Mapping[str, str] | None,
@@ -82,7 +92,8 @@ def encode_message(
     ttl: float = 0,
 ) -> bytes:
     """Returns the JSON object of a send or an output."""
-    fields = f'"queue":{_format_json(queue)},"key":{_format_json(key)}'
+    kind, name = ("topic", queue.name) if isinstance(queue, Topic) else ("queue", queue)
+    fields = f'"{kind}":{_format_json(name)},"key":{_format_json(key)}'
     if headers:
         fields += f',"headers":{_format_json(dict(headers))}'
     if delay:

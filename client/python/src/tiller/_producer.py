@@ -17,7 +17,7 @@ from ._errors import (
     mark_unconfirmed,
 )
 from ._limits import check_limits
-from ._messages import encode_message
+from ._messages import Destination, encode_message
 from ._process import ProcessLocal
 from ._session import AnonymousSession, Session
 from ._threads import logger, start_thread
@@ -45,7 +45,7 @@ class ProducerSettings:
 
 @dataclass(slots=True)
 class PendingSend:
-    queue: str
+    queue: Destination
     encoded: bytes
     deadline: float
     future: Future[None]
@@ -77,7 +77,7 @@ class Producer(Closeable):
 
     def send(
         self,
-        queue: str,
+        queue: Destination,
         key: str | None,
         body: bytes | str,
         *,
@@ -128,7 +128,7 @@ class Producer(Closeable):
             producer._refuse_new_sends(inherited._refusal)
         return producer
 
-    def _enqueue_send(self, queue: str, encoded: bytes, future: Future[None]) -> None:
+    def _enqueue_send(self, queue: Destination, encoded: bytes, future: Future[None]) -> None:
         with self._condition:
             # A future's callback runs on the only thread that can free buffer space.
             if self._free_bytes <= 0 and threading.current_thread() is not self._thread:

@@ -6,7 +6,7 @@ from functools import partial
 from threading import Event
 
 from ._errors import IdleSessionError, NotSentError, TillerError, get_refusal
-from ._messages import JsonObject, encode_json
+from ._messages import Destination, Topic, JsonObject, encode_json
 from ._retry import retry_request
 from ._transport import Transport, format_path
 
@@ -32,7 +32,7 @@ class Session:
         self._send_start_time = 0.0
 
     def store_messages(
-        self, queue: str, messages: list[bytes], deadline: float, cancelled: Event
+        self, queue: Destination, messages: list[bytes], deadline: float, cancelled: Event
     ) -> None:
         """Stores all the encoded `messages` or none. The first is for `queue`.
 
@@ -94,7 +94,7 @@ class AnonymousSession:
         self._abandoned = False
 
     def store_messages(
-        self, queue: str, messages: list[bytes], deadline: float, cancelled: Event
+        self, queue: Destination, messages: list[bytes], deadline: float, cancelled: Event
     ) -> None:
         """Stores all the encoded `messages` or none. The first is for `queue`."""
         if self._session and self._abandoned:
@@ -129,9 +129,10 @@ class AnonymousSession:
                 path = _get_close_path(self._session)
                 self._transport.send_request("POST", path, b"", CLOSE_TIMEOUT_S)
 
-    def _open_session(self, queue: str, deadline: float, cancelled: Event) -> Session:
+    def _open_session(self, queue: Destination, deadline: float, cancelled: Event) -> Session:
         path = format_path("producers")
-        reply = _call_api(self._transport, path, {"queue": queue}, deadline, cancelled)
+        hint = {} if isinstance(queue, Topic) else {"queue": queue}
+        reply = _call_api(self._transport, path, hint, deadline, cancelled)
         return Session(self._transport, reply["id"], reply["epoch"], reply["next_sequence"])
 
 

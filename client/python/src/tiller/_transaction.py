@@ -4,7 +4,14 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from ._errors import TillerError
-from ._messages import JsonObject, Message, encode_message, encode_timer, to_milliseconds
+from ._messages import (
+    Destination,
+    JsonObject,
+    Message,
+    encode_message,
+    encode_timer,
+    to_milliseconds,
+)
 from ._tracing import TraceContext, add_trace_context
 
 MAX_ERROR_LENGTH = 1024
@@ -59,7 +66,7 @@ class Transaction:
 
     def send(
         self,
-        queue: str,
+        queue: Destination,
         key: str | None,
         body: bytes | str,
         *,

@@ -98,6 +98,13 @@ groups:
         annotations:
           summary: "Queue {{ $labels.queue }} has a message that is over 15 minutes old. See `tiller queue show {{ $labels.queue }}`."
 
+      - alert: TillerQueueAboveMaxDepth
+        expr: sum by (job) (tiller_queues_above_max_depth) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A queue is above its max_depth, which does not stop a topic's copies. See `tiller queue list --sort depth`.
+
       - alert: TillerKeysParked
         expr: sum by (job) (tiller_keys_parked_current) > 0
         labels: {severity: warning}

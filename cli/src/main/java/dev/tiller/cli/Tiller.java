@@ -15,6 +15,7 @@ import dev.tiller.cli.producer.ProducerCommand;
 import dev.tiller.cli.queue.QueueCommand;
 import dev.tiller.cli.security.SecurityCommand;
 import dev.tiller.cli.token.TokenCommand;
+import dev.tiller.cli.topic.TopicCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.Security;
@@ -45,6 +46,7 @@ public final class Tiller {
           DemoCommand.class,
           DevCommand.class,
           QueueCommand.class,
+          TopicCommand.class,
           SendCommand.class,
           ReceiveCommand.class,
           LeaseCommand.class,

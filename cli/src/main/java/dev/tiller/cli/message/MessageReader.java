@@ -20,6 +20,7 @@ final class MessageReader implements Closeable {
   private final JsonParser parser;
   private final String sourceName;
   private final @Nullable String defaultQueue;
+  private final boolean defaultIsTopic;
   private int lineNumber = 1;
   private Predicate<Message> consumer = message -> false;
   private boolean stopped;
@@ -29,13 +30,21 @@ final class MessageReader implements Closeable {
 
   private int pendingEndLine;
 
-  /** Creates a reader that uses {@code defaultQueue} for lines without a {@code queue} field. */
+  /** Creates a reader whose default is no topic. */
   MessageReader(InputStream input, String sourceName, @Nullable String defaultQueue)
+      throws IOException {
+    this(input, sourceName, defaultQueue, false);
+  }
+
+  /** Creates a reader that uses {@code defaultQueue} for lines without a destination. */
+  MessageReader(
+      InputStream input, String sourceName, @Nullable String defaultQueue, boolean defaultIsTopic)
       throws IOException {
     parser = JsonInput.FACTORY.createParser(new StrictTextInputStream(new ObservedInput(input)));
     fields = new JsonInput(parser, (code, cause) -> createError(cause));
     this.sourceName = sourceName;
     this.defaultQueue = defaultQueue;
+    this.defaultIsTopic = defaultIsTopic;
   }
 
   /** Returns the line on which the last message started. */
@@ -66,7 +75,7 @@ final class MessageReader implements Closeable {
           throw createError(
               "expected one JSON object per line, such as {\"key\":\"a\",\"body\":\"b\"}");
         }
-        pendingMessage = fields.readMessage(defaultQueue);
+        pendingMessage = fields.readMessage(defaultQueue, defaultIsTopic);
         pendingEndLine = parser.currentTokenLocation().getLineNr();
       }
       passMessageBefore(Integer.MAX_VALUE);

@@ -1,6 +1,8 @@
 package dev.tiller.cli.message;
 
+import dev.tiller.client.Message;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.internal.StagedMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,30 +23,35 @@ final class QueueLookups {
     this.client = client;
   }
 
-  /** Starts the lookup of {@code queue}, unless the send will stop at an earlier one. */
+  /** Starts the lookup of a destination, unless the send will stop at an earlier one. */
   @SuppressWarnings("FutureReturnValueIgnored") // awaitFailure observes it.
-  void prefetchQueue(String queue) {
+  void prefetchDestination(Message message) {
     if (!failed) {
-      failuresByQueue.computeIfAbsent(queue, this::startLookup);
+      failuresByQueue.computeIfAbsent(
+          StagedMessage.getCatalogName(message), unused -> startLookup(message));
     }
   }
 
-  /** Returns why {@code queue} could not be resolved, or null. */
-  @Nullable Throwable awaitFailure(String queue) {
-    return failuresByQueue.computeIfAbsent(queue, this::startLookup).join();
+  /** Returns why a destination could not be resolved, or null. */
+  @Nullable Throwable awaitFailure(Message message) {
+    return failuresByQueue
+        .computeIfAbsent(StagedMessage.getCatalogName(message), unused -> startLookup(message))
+        .join();
   }
 
-  private CompletableFuture<@Nullable Throwable> startLookup(String queue) {
+  private CompletableFuture<@Nullable Throwable> startLookup(Message message) {
     permits.acquireUninterruptibly();
-    return client
-        .resolveQueue(queue)
-        .handle(
-            (unused, failure) -> {
-              if (failure != null) {
-                failed = true;
-              }
-              permits.release();
-              return failure;
-            });
+    CompletableFuture<?> lookup =
+        message.isTopic()
+            ? client.getAdminClient().getTopicAdmin().getTopic(message.queue())
+            : client.resolveQueue(message.queue());
+    return lookup.handle(
+        (unused, failure) -> {
+          if (failure != null) {
+            failed = true;
+          }
+          permits.release();
+          return failure;
+        });
   }
 }

@@ -36,6 +36,7 @@ import picocli.CommandLine.Parameters;
       "  tiller send dispatch --key container-17 'pick up at 9'",
       "  tiller send dispatch --body-file order.bin --delay 5m -H trace=7f3a",
       "  tiller send billing --key customer-7 --idempotency-key invoice-4711 'EUR 90'",
+      "  tiller send --topic container-events --key container-17 -H type=arrived 'Hamburg'",
       "  tiller send dispatch --jsonl orders.jsonl",
       "  tiller send --jsonl orders.jsonl --producer import-1 --first-sequence 1"
     })
@@ -49,6 +50,9 @@ public final class SendCommand extends ClientCommand {
 
   @Parameters(index = "1", arity = "0..1", paramLabel = "BODY", description = "The body as text.")
   private @Nullable String body;
+
+  @Option(names = "--topic", description = "QUEUE is the name of a topic.")
+  private boolean isTopic;
 
   @Option(
       names = {"-k", "--key"},
@@ -104,7 +108,7 @@ public final class SendCommand extends ClientCommand {
       paramLabel = "FILE",
       description =
           "Send one message per line; - is standard input. A line is a JSON object with body or"
-              + " body_base64, and optionally queue, key, headers, delay_ms and ttl_ms.")
+              + " body_base64, and optionally queue or topic, key, headers, delay_ms and ttl_ms.")
   private @Nullable Path jsonLinesFile;
 
   @Option(
@@ -213,8 +217,9 @@ public final class SendCommand extends ClientCommand {
         bodyFile != null
             ? InputFiles.readBytes(bodyFile, Limits.MAX_BODY_BYTES)
             : Objects.requireNonNull(body).getBytes(UTF_8);
+    String name = Objects.requireNonNull(queue);
     Message message =
-        Message.of(Objects.requireNonNull(queue), key, content)
+        (isTopic ? Message.toTopic(name, key, content) : Message.of(name, key, content))
             .withHeaders(headers)
             .withDelay(delay)
             .withTtl(ttl);
@@ -228,7 +233,7 @@ public final class SendCommand extends ClientCommand {
       reader.readMessages(
           message -> {
             checkLimits(reader, message);
-            lookups.prefetchQueue(message.queue());
+            lookups.prefetchDestination(message);
             reportProgress(() -> "Lines checked: " + reader.getLineNumber());
             return true;
           });
@@ -261,7 +266,8 @@ public final class SendCommand extends ClientCommand {
   }
 
   private MessageReader openReader(Path file) throws IOException {
-    return new MessageReader(InputFiles.openStream(file), InputFiles.describeFile(file), queue);
+    return new MessageReader(
+        InputFiles.openStream(file), InputFiles.describeFile(file), queue, isTopic);
   }
 
   private CompletableFuture<SendReceipt> submitMessage(
@@ -269,7 +275,7 @@ public final class SendCommand extends ClientCommand {
     // An open named producer stops by itself. A numbered line may be a duplicate for a deleted
     // queue.
     if (producerName == null || (producer == null && firstSequence == null)) {
-      Throwable failure = lookups.awaitFailure(message.queue());
+      Throwable failure = lookups.awaitFailure(message);
       if (failure != null) {
         return CompletableFuture.failedFuture(failure);
       }

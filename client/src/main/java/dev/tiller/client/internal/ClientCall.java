@@ -7,6 +7,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.client.proxy.StaleTicketException;
 import dev.tiller.protocol.Topics;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
@@ -280,6 +281,10 @@ public final class ClientCall<T> implements Resource {
    * time if a shard refuses the ID, which may have come from a stale broker.
    */
   public void resolveQueue(String name, IntConsumer nextStep) {
+    if (Topics.isTopic(name)) {
+      fail(Errors.toException(requireNonNull(Validation.checkName("queue", name))));
+      return;
+    }
     queue = name;
     resolutionStep = () -> resolveQueue(name, nextStep);
     lookUpName(name)

@@ -52,7 +52,8 @@ public record StagedMessage(String queue, MessageView content) {
     MessageContent content =
         MessageContent.encode(headers, UnsafeByteOperations.unsafeWrap(message.body()));
     return new StagedMessage(
-        getCatalogName(message), new MessageView(0, delayMs, encodedKey, content, createOptions(message)));
+        getCatalogName(message),
+        new MessageView(0, delayMs, encodedKey, content, createOptions(message)));
   }
 
   private static MessageOptions createOptions(Message message) {

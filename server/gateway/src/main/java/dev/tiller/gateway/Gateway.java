@@ -7,6 +7,7 @@ import dev.tiller.gateway.api.MessageApi;
 import dev.tiller.gateway.api.ProducerApi;
 import dev.tiller.gateway.api.RankingApi;
 import dev.tiller.gateway.api.RepairApi;
+import dev.tiller.gateway.api.TopicApi;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
 import dev.tiller.gateway.http.ClusterGuard;
@@ -168,6 +169,7 @@ public final class Gateway implements AutoCloseable {
     ApiRouter api = new ApiRouter(router, clients, verifier, requestPool);
     MessageApi.addRoutes(api);
     IdempotentSendApi.addRoutes(api);
+    TopicApi.addRoutes(api);
     ProducerApi.addRoutes(api);
     AdminApi.addRoutes(api);
     RankingApi.addRoutes(api);

@@ -1,12 +1,5 @@
 package dev.tiller.queue;
 
-import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.packed.SendView;
-import dev.tiller.protocol.packed.RequestBody;
-import dev.tiller.testsupport.PackedForms;
-import dev.tiller.protocol.wire.Subscribe;
-import dev.tiller.testsupport.RecordingCall;
-import dev.tiller.protocol.wire.Grant;
 import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
@@ -18,15 +11,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Topics;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.IdempotentResult;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.queue.idempotency.IdempotencyTables;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.testsupport.PackedForms;
+import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.Arrays;
 import java.util.Collections;
@@ -119,9 +119,7 @@ class TopicTest {
             "admin", false, (right, name) -> name.equals("dispatch") || name.startsWith("events"));
     TestWorker worker =
         new TestWorker(
-            cluster,
-            Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(1),
-            principal);
+            cluster, Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(1), principal);
     Grant grant = worker.takeOnlyGrant();
 
     assertThat(worker.commit(grant, createEvent("a")).getFinalResponse().hasCommit()).isTrue();
@@ -144,7 +142,10 @@ class TopicTest {
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
     Grant grant = worker.takeOnlyGrant();
 
-    RecordingCall commit = startWaitingCall(PackedForms.packCommit(TestWorker.createCommit(grant, createMessage(laterTopicId, "k", "a"))));
+    RecordingCall commit =
+        startWaitingCall(
+            PackedForms.packCommit(
+                TestWorker.createCommit(grant, createMessage(laterTopicId, "k", "a"))));
     cluster.catalog.putTopic(laterTopicId, "later", List.of(createSubscription(BILLING).build()));
     cluster.loop.runUntilIdle();
 
@@ -176,7 +177,13 @@ class TopicTest {
   @Test
   void subscriberThatIsDeletedWhileASendWaitsGetsNoRow() {
     TestProducer producer = cluster.openProducer(EVENTS);
-    startWaitingCall(new SendView(List.of(MessageView.copyOf(createEvent("a"))), producer.getOpened().getSession(), producer.getOpened().getEpoch(), 1, 0));
+    startWaitingCall(
+        new SendView(
+            List.of(MessageView.copyOf(createEvent("a"))),
+            producer.getOpened().getSession(),
+            producer.getOpened().getEpoch(),
+            1,
+            0));
 
     cluster.catalog.deleteQueue(AUDIT);
     cluster.loop.runUntilIdle();

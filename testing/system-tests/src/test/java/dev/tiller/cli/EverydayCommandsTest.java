@@ -67,6 +67,28 @@ class EverydayCommandsTest {
   }
 
   @Test
+  void topicCopiesMessagesUntilTheQueueUnsubscribes() throws IOException {
+    runJson("queue create customs");
+    runJson("topic create arrivals");
+    runJson("topic update arrivals --idempotency-window 2h");
+    runJson("topic subscribe arrivals customs -H port=Hamburg");
+    assertThat(runCommand("topic show arrivals").output()).contains("2h", "port=Hamburg");
+    assertThat(runCommand("topic list --prefix arr").output()).contains("arrivals");
+
+    runJson("send --topic arrivals 1 -H port=Hamburg");
+    runJson("send --topic arrivals 2 -H port=Rotterdam");
+    runJson(
+        "send --topic arrivals --jsonl "
+            + writeLines(List.of("{\"body\":\"3\",\"headers\":{\"port\":\"Hamburg\"}}")));
+    runJson("topic unsubscribe arrivals customs --yes");
+    runJson("send --topic arrivals 4 -H port=Hamburg");
+
+    assertThat(runJson("queue show customs").get("stored_total").asInt()).isEqualTo(2);
+    runJson("topic delete arrivals --yes");
+    assertThat(runFailing("send --topic arrivals 5")).contains("topic \"arrivals\" does not exist");
+  }
+
+  @Test
   void repeatedIdempotentSendStoresOneMessage() throws IOException {
     runJson("queue create invoices --idempotency-window 2h");
     String send = "send invoices 90 --idempotency-key invoice-1 --created-at " + Instant.now();

@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that administer and inspect queues. */
@@ -105,24 +104,12 @@ public final class AdminApi {
         : CompletableFuture.completedFuture(Optional.of(settings));
   }
 
-  /** Only a change of an existing queue's settings needs a ticket. */
   private static CompletableFuture<?> putQueue(ApiRequest request) throws IOException {
     QueueOptions options = request.parseBody(RequestBodies::parseQueueOptions);
     AdminClient admin = getAdmin(request);
     String queue = getQueue(request);
-    Supplier<CompletableFuture<QueueInfo>> guardedPut =
-        () -> request.startGuardedWrite(() -> admin.putQueue(queue, options));
-    if (request.hasTicket()) {
-      return guardedPut.get().thenApply(JsonOutput::toJson);
-    }
     return request
-        .startWrite(() -> admin.createQueue(queue, options))
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof TillerException refusal
-                        && refusal.getCode() == ErrorCode.CONFLICT
-                    ? guardedPut.get()
-                    : CompletableFuture.failedFuture(failure))
+        .startPut(() -> admin.createQueue(queue, options), () -> admin.putQueue(queue, options))
         .thenApply(JsonOutput::toJson);
   }
 

@@ -23,12 +23,16 @@ public final class IdempotentSendApi {
     api.addRoute(
         POST,
         "/v1/queues/:queue/messages",
-        request -> sendMessage(request, request.getPathParameter("queue")));
+        request -> sendMessage(request, request.getPathParameter("queue"), false));
+    api.addRoute(
+        POST,
+        "/v1/topics/:topic/messages",
+        request -> sendMessage(request, request.getPathParameter("topic"), true));
   }
 
-  private static CompletableFuture<?> sendMessage(ApiRequest request, String queue)
+  private static CompletableFuture<?> sendMessage(ApiRequest request, String name, boolean isTopic)
       throws IOException {
-    IdempotentMessage message = request.parseBody(input -> parseMessage(input, queue));
+    IdempotentMessage message = request.parseBody(input -> parseMessage(input, name, isTopic));
     return ClientGroup.sendIdempotent(request.getClient(), List.of(message))
         .thenApply(
             receipts ->
@@ -37,10 +41,11 @@ public final class IdempotentSendApi {
                     .put("duplicate", receipts.get(0).duplicate()));
   }
 
-  private static IdempotentMessage parseMessage(JsonInput input, String queue) throws IOException {
+  private static IdempotentMessage parseMessage(JsonInput input, String name, boolean isTopic)
+      throws IOException {
     IdempotencyFields fields = new IdempotencyFields();
-    Message message = input.readMessage(queue, fields);
-    if (!message.queue().equals(queue)) {
+    Message message = input.readMessage(name, isTopic, fields);
+    if (!message.queue().equals(name) || message.isTopic() != isTopic) {
       throw input.createError("the body and the path name different destinations");
     }
     if (fields.idempotencyKey == null) {

@@ -177,6 +177,25 @@ public final class ApiRequest {
   }
 
   /**
+   * Starts a write that needs a ticket only if it changes an existing object.
+   *
+   * @param creator fails with {@code CONFLICT} instead of making such a change
+   */
+  public <T> CompletableFuture<T> startPut(
+      Supplier<CompletableFuture<T>> creator, Supplier<CompletableFuture<T>> starter) {
+    if (hasTicket()) {
+      return startGuardedWrite(starter);
+    }
+    return startWrite(creator)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TillerException refusal
+                        && refusal.getCode() == ErrorCode.CONFLICT
+                    ? startGuardedWrite(starter)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
    * Also requires the query parameter {@code name}, which distinguishes the object from later ones
    * with the same path. If its {@code value} is null, the refusal has the result of {@code lookup}.
    */

@@ -295,17 +295,26 @@ public final class JsonInput {
 
   /** Reads the rest of a message's object, which without a queue goes to {@code defaultQueue}. */
   public Message readMessage(@Nullable String defaultQueue) throws IOException {
+    return readMessage(defaultQueue, false);
+  }
+
+  /** Does the same with a default that may be a topic. */
+  public Message readMessage(@Nullable String defaultName, boolean defaultIsTopic)
+      throws IOException {
     return readMessage(
-        defaultQueue,
+        defaultName,
+        defaultIsTopic,
         (input, field, otherFields) -> {
           throw input.createUnknownFieldError(otherFields);
         });
   }
 
   /** Does the same for an object that may have other fields. */
-  public Message readMessage(@Nullable String defaultQueue, ExtraFields extraFields)
+  public Message readMessage(
+      @Nullable String defaultName, boolean defaultIsTopic, ExtraFields extraFields)
       throws IOException {
-    String queue = defaultQueue;
+    String queue = null;
+    String topic = null;
     String key = null;
     List<byte[]> bodies = new ArrayList<>(1);
     Map<String, String> headers = Map.of();
@@ -314,6 +323,7 @@ public final class JsonInput {
     for (String field = readNonNullFieldName(); field != null; field = readNonNullFieldName()) {
       switch (field) {
         case "queue" -> queue = readText();
+        case "topic" -> topic = readText();
         case "key" -> key = readText();
         case "body" -> bodies.add(readContent());
         case "body_base64" -> bodies.add(readBase64());
@@ -322,16 +332,21 @@ public final class JsonInput {
         case "ttl_ms" -> ttl = readMilliseconds();
         default ->
             extraFields.readField(
-                this, field, "queue, key, body, body_base64, headers, delay_ms, ttl_ms");
+                this, field, "queue, topic, key, body, body_base64, headers, delay_ms, ttl_ms");
       }
     }
-    if (queue == null) {
-      throw createError("a message has no \"queue\" field");
+    String name = queue != null ? queue : topic != null ? topic : defaultName;
+    if (name == null || (queue != null && topic != null)) {
+      throw createError("a message must have exactly one of the fields \"queue\" and \"topic\"");
     }
     if (bodies.size() != 1) {
       throw createError("expected exactly one of \"body\" and \"body_base64\"");
     }
-    return Message.of(queue, key, bodies.get(0)).withHeaders(headers).withDelay(delay).withTtl(ttl);
+    Message message =
+        topic != null || (queue == null && defaultIsTopic)
+            ? Message.toTopic(name, key, bodies.get(0))
+            : Message.of(name, key, bodies.get(0));
+    return message.withHeaders(headers).withDelay(delay).withTtl(ttl);
   }
 
   /** Reads an array of at most {@code maxCount} timers to set. */
@@ -406,7 +421,8 @@ public final class JsonInput {
     }
   }
 
-  private Map<String, String> readHeaders() throws IOException {
+  /** Reads an object of headers. */
+  public Map<String, String> readHeaders() throws IOException {
     requireToken(JsonToken.START_OBJECT, "an object");
     Map<String, String> headers = new LinkedHashMap<>();
     for (String name = readFieldName(); name != null; name = readFieldName()) {

@@ -5,10 +5,13 @@ import { createClusterPage } from "./cluster-page.js";
 import { createAlert, createElement, createNote, createSection } from "./dom.js";
 import { createQueuePage } from "./queue-page.js";
 import { createQueuesPage } from "./queues-page.js";
+import { createTopicPage, createTopicsPage } from "./topic-pages.js";
 
 const PAGE_FACTORIES = new Map([
   ["queues", createQueuesPage],
   ["queue", createQueuePage],
+  ["topics", createTopicsPage],
+  ["topic", createTopicPage],
 ]);
 const main = document.querySelector("main");
 const signOutButton = document.getElementById("sign-out");

@@ -36,7 +36,8 @@ final class TopicActor implements DrainedActor {
   private static final String CHANGING_QUEUE = "subscriber-changing";
   private static final String RELAY_QUEUE = "topic-relay";
 
-  private static final List<String> QUEUES = List.of(ALL_QUEUE, EVEN_QUEUE, CHANGING_QUEUE, RELAY_QUEUE);
+  private static final List<String> QUEUES =
+      List.of(ALL_QUEUE, EVEN_QUEUE, CHANGING_QUEUE, RELAY_QUEUE);
 
   private static final String TOPIC = "events";
   private static final String DELETED_QUEUE = "subscriber-deleted";

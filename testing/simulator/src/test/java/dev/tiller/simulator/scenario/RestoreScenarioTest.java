@@ -9,16 +9,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tiller.client.AnonymousSession;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ErrorCode;
+import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Message;
 import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
+import dev.tiller.client.TillerClient;
 import dev.tiller.client.TimerChange;
 import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.RestoreOptions;
+import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -129,6 +133,26 @@ class RestoreScenarioTest {
 
     assertThat(copy.getStats(INPUT).expiredTotal()).isEqualTo(1);
     assertThat(receiveMessage(copy).timerName()).isEqualTo("kept");
+  }
+
+  @ScenarioTest
+  void topicsAndIdempotencyRecordsContinue(Pipeline source) {
+    TopicAdmin topics = source.getAdmin().getTopicAdmin();
+    source.awaitResult(topics.putTopic("events"));
+    source.awaitResult(topics.putSubscription("events", INPUT));
+    Message event = Message.toTopic("events", KEY, new byte[1]);
+    IdempotentReceipt receipt =
+        source.awaitResult(source.getCluster().getOperatorClient().sendIdempotent(event, "first"));
+    createBackup(source);
+
+    Pipeline copy = restoreCopy(source, 3);
+    TillerClient client = copy.getCluster().getOperatorClient();
+
+    assertThat(copy.awaitResult(client.sendIdempotent(event, "first")))
+        .isEqualTo(new IdempotentReceipt(receipt.messageId(), true));
+    assertThat(copy.awaitResult(client.sendIdempotent(event, "second")).duplicate()).isFalse();
+    assertThat(copy.getStats(INPUT).ready()).isEqualTo(2);
+    assertThat(receiveMessage(copy).messageId()).isEqualTo(receipt.messageId());
   }
 
   @ScenarioTest

@@ -73,6 +73,18 @@ final class ClientProcess implements AutoCloseable {
         "send_idempotent", Map.of("message", message, "idempotency_key", idempotencyKey));
   }
 
+  /** Creates a topic and a subscription. A message names the topic with "#" before its name. */
+  void subscribeQueue(String topic, String queue, Map<String, String> filter) {
+    assertThat(
+            executeCommand(
+                "subscribe", Map.of("topic", topic, "queue", queue, "header_equals", filter)))
+        .isEmpty();
+  }
+
+  void unsubscribeQueue(String topic, String queue) {
+    assertThat(executeCommand("unsubscribe", Map.of("topic", topic, "queue", queue))).isEmpty();
+  }
+
   List<String> sendMessages(Input... messages) {
     startSends(List.of(messages));
     return flushSends();

@@ -13,6 +13,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.TraceContextInterceptor;
 import dev.tiller.client.Transaction;
+import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.client.internal.ClientContext;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,6 +86,25 @@ final class JavaDriver {
                     arguments.get("idempotency_key").asText()));
         return List.of(receipt.messageId(), receipt.duplicate());
       }
+      case "subscribe" -> {
+        TopicAdmin topics = client.getAdminClient().getTopicAdmin();
+        Map<String, String> filter = new HashMap<>();
+        arguments
+            .get("header_equals")
+            .properties()
+            .forEach(header -> filter.put(header.getKey(), header.getValue().asText()));
+        topics.putTopic(arguments.get("topic").asText()).join();
+        topics
+            .putSubscription(
+                arguments.get("topic").asText(), arguments.get("queue").asText(), filter)
+            .join();
+      }
+      case "unsubscribe" ->
+          client
+              .getAdminClient()
+              .getTopicAdmin()
+              .deleteSubscription(arguments.get("topic").asText(), arguments.get("queue").asText())
+              .join();
       case "flush" -> {
         producer.flush().join();
         List<String> codes = outcomes.stream().map(CompletableFuture::join).toList();
@@ -105,7 +126,7 @@ final class JavaDriver {
 
   private static Message parseMessage(JsonNode fields) throws IOException {
     Message message =
-        Message.of(
+        createMessage(
             fields.get("queue").asText(),
             fields.get("key").textValue(),
             fields.get("body").binaryValue());
@@ -132,9 +153,9 @@ final class JavaDriver {
     boolean recent = message.storedAt().isAfter(Instant.parse("2025-01-01T00:00:00Z"));
     String summary = message.timerName() + " " + message.attempt() + " " + recent;
     transaction.send(
-        Message.of(outputQueue, "timer", message.body()).withHeader("summary", summary));
+        createMessage(outputQueue, "timer", message.body()).withHeader("summary", summary));
     transaction.send(
-        Message.of(outputQueue, "expiring", new byte[0]).withTtl(Duration.ofNanos(100_000)));
+        createMessage(outputQueue, "expiring", new byte[0]).withTtl(Duration.ofNanos(100_000)));
   }
 
   private static void handleMessage(
@@ -160,7 +181,8 @@ final class JavaDriver {
       transaction.deleteState();
     }
     transaction.send(
-        Message.of(headers.getOrDefault("output_queue", outputQueue), message.key(), message.body())
+        createMessage(
+                headers.getOrDefault("output_queue", outputQueue), message.key(), message.body())
             .withHeader("count", count)
             .withHeader("attempt", String.valueOf(message.attempt())));
     if (message.attempt() == 1) {
@@ -178,5 +200,11 @@ final class JavaDriver {
         transaction.park(headers.get("park"));
       }
     }
+  }
+
+  private static Message createMessage(String destination, String key, byte[] body) {
+    return destination.startsWith("#")
+        ? Message.toTopic(destination.substring(1), key, body)
+        : Message.of(destination, key, body);
   }
 }

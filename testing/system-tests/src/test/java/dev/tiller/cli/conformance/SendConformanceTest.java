@@ -1,9 +1,11 @@
 package dev.tiller.cli.conformance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.admin.StoredMessage;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Idempotent sends and topics in every client library. */
@@ -38,5 +40,37 @@ class SendConformanceTest extends ConformanceFixture {
           assertThat(driver.sendIdempotent(queue.createInput("k", "a"), "order")).endsWith("true");
           assertThat(queue.peekBodies("k")).containsExactly("a");
         });
+  }
+
+  @Test
+  void topicGetsSendsOutputsAndIdempotentSends() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue input = createQueue();
+          TestQueue all = createQueue();
+          TestQueue filtered = createQueue();
+          String topic = input.name;
+          driver.subscribeQueue(topic, all.name, Map.of());
+          driver.subscribeQueue(topic, filtered.name, Map.of("count", "1"));
+
+          assertThat(
+                  driver.sendMessages(
+                      createEvent(topic, "a"),
+                      createEvent(topic + "-absent", "b"),
+                      input.createInput("k", "c")))
+              .containsExactly("SAVED", "QUEUE_NOT_FOUND", "SAVED");
+          driver.startWorker(input.name, "#" + topic);
+          all.waitForStoredCount(2);
+          assertThat(driver.sendIdempotent(createEvent(topic, "d"), "event")).endsWith("false");
+          driver.unsubscribeQueue(topic, all.name);
+          assertThat(driver.sendMessages(createEvent(topic, "e"))).containsExactly("SAVED");
+
+          assertThat(all.peekBodies("k")).containsExactly("a", "c", "d");
+          assertThat(filtered.peekBodies("k")).containsExactly("c");
+        });
+  }
+
+  private static ClientProcess.Input createEvent(String topic, String body) {
+    return ClientProcess.Input.create("#" + topic, "k", body.getBytes(UTF_8), Map.of());
   }
 }

@@ -16,9 +16,11 @@ import dev.tiller.client.Worker;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +95,21 @@ class ConsoleTest {
 
     cluster.getBroker(0).getProcess().resume();
     browser.waitForText("Brokers up");
+  }
+
+  @Test
+  void showsTopicsAndTheirSubscriptions() throws IOException {
+    client.getAdminClient().createQueue("console-customs", QueueOptions.DEFAULT).join();
+    TopicAdmin topics = client.getAdminClient().getTopicAdmin();
+    topics.putTopic("console-events").join();
+    topics.putSubscription("console-events", "console-customs", Map.of("type", MARKUP)).join();
+
+    openPage("page=topics");
+    browser.clickElement("console-events");
+    browser.waitForText("console-customs", "type=" + MARKUP);
+    browser.saveScreenshot("topic");
+    browser.clickElement("console-customs");
+    browser.waitForText("Idempotency window");
   }
 
   @Test

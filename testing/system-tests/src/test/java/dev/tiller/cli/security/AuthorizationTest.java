@@ -25,6 +25,7 @@ import dev.tiller.client.admin.RankingQuery;
 import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TokenGrant;
 import java.nio.file.Path;
+import dev.tiller.client.admin.TopicAdmin;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -69,6 +70,38 @@ class AuthorizationTest {
     }
     assertThat(countStoredMessages(queue)).isEqualTo(3);
     assertThat(countStoredMessages(otherQueue)).isZero();
+  }
+
+  @Test
+  void topicNeedsRightsOnItselfAndASubscriptionOnItsQueue() {
+    String topic = queue;
+    TokenGrant queueAdminGrant = new TokenGrant(otherQueue, false, false, true);
+    root.getAdminClient().getTopicAdmin().putTopic(topic).join();
+    try (TillerClient sender = secured.connectClient(sendGrant);
+        TillerClient consumer = secured.connectClient(consumeGrant);
+        TillerClient queueAdmin = secured.connectClient(queueAdminGrant);
+        TillerClient subscriber = secured.connectClient(consumeGrant, queueAdminGrant)) {
+      TopicAdmin senderTopics = sender.getAdminClient().getTopicAdmin();
+      assertDenied(senderTopics.putTopic(topic));
+      assertDenied(senderTopics.deleteTopic(topic));
+      assertDenied(consumer.getAdminClient().getTopicAdmin().putSubscription(topic, otherQueue));
+      assertDenied(queueAdmin.getAdminClient().getTopicAdmin().putSubscription(topic, otherQueue));
+      subscriber.getAdminClient().getTopicAdmin().putSubscription(topic, otherQueue).join();
+
+      Message event = Message.toTopic(topic, "key", new byte[1]);
+      assertDenied(consumer.sendIdempotent(event, "event"));
+      assertDenied(consumer.sendIdempotent(message, "event"));
+      sender.sendIdempotent(event, "event").join();
+      sender.openProducer().send(event).join();
+
+      assertThat(senderTopics.getTopic(topic).join().subscriptions()).isEmpty();
+      assertThat(
+              queueAdmin.getAdminClient().getTopicAdmin().listTopics("", null, 10).join().items())
+          .isEmpty();
+      assertDenied(senderTopics.deleteSubscription(topic, otherQueue));
+      queueAdmin.getAdminClient().getTopicAdmin().deleteSubscription(topic, otherQueue).join();
+    }
+    assertThat(countStoredMessages(otherQueue)).isEqualTo(2);
   }
 
   @Test
