@@ -37,7 +37,7 @@ final class SendBatch {
       PendingSend first = sends.get(0);
       // The copies of a batch must stay within their limits even with the most subscriptions.
       boolean full =
-          hasTopic || isTopic
+          (hasTopic || isTopic)
               ? byteCount + send.staged.getEncodedBytes() > maxBytes
                   || sends.size() >= Limits.MAX_OUTPUTS_PER_COMMIT
               : byteCount >= maxBytes || sends.size() == Limits.MAX_MESSAGES_PER_SEND;
