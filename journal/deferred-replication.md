@@ -85,3 +85,13 @@ keys, so nothing could tell which rows were old.
 
 The survivor is then the state after its last entry, minus messages that were stored at most 500 ms before a commit that it lacks.
 The [forced recovery](forced-recovery.md) closes those gaps. The third replica now also receives the shard, queue, key, watermark and state rows.
+
+`886694c7` against its parent: `freight.json` at 140,000 commits/s for 30 s after a ramp of 20 s, three brokers of 4 cores on an idle 32-core EPYC,
+three alternating runs, all verified. The bytes rise by 2%; CPU and latency do not differ beyond the noise.
+
+| Measure | Before | After |
+|---|---|---|
+| CPU µs per commit | 55.0, 54.2, 52.6 | 53.0, 52.2, 54.2 |
+| Disk bytes per commit | 6,604, 6,611, 6,604 | 6,716, 6,740, 6,729 |
+| Network bytes per commit | 7,213 to 7,220 | 7,338 to 7,353 |
+| p99 ms | 45, 48, 45 | 46, 39, 46 |

@@ -43,3 +43,14 @@ One run each of the process tests, with four of them sharing four cores. Six pip
 | Two of three disks erased | 5,777 | 161 | 0 | None |
 | Two of five erased, with two of three controller replicas | 4,596 | 28 | 0 | None |
 | Five copies 2 s apart, with the load running on after the last | 23,677 | 7,313 | 0 | None |
+
+Single runs on four cores of a shared machine, with all brokers killed under load:
+
+| Directories | Result |
+|---|---|
+| One broker with a backlog of 828,808 messages; a heap of 256 MiB | A backup of 2.1 GB in 13 s, with 354 MB resident. The new cluster delivered that many messages. |
+| Each of three brokers alone, at 8,000 commits/s and 2 s after three split commands | Every cluster drained to counts of 0, with no error in its logs. |
+| One of three brokers of release 0.3, at 3,000 sends/s | Three of ten shards were `INCOMPLETE` and started empty; 35,580 states were exported. |
+
+Of 26 mutations of the rules, the unit tests caught 25 at first. The other one, an incomplete replica that is the newest of a majority, got its test.
+Without the repair of gaps, all three process tests that lose data fail.

@@ -110,6 +110,10 @@ final class RecoverCommand extends DestructiveCommand {
           "--replicas is %d, but --brokers has %d addresses"
               .formatted(replicaCount, addresses.size()));
     }
+    if (addresses.size() == 2 || (addresses.size() > 1 && replicaCount == 1)) {
+      throw createUsageError(
+          "Give one broker for one replica, or else at least three brokers and replicas");
+    }
     addresses.forEach(Addresses::parse);
   }
 

@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -110,6 +111,7 @@ public final class RecoveryPlan {
         laggingShards.add(new LaggingShard(shard.shardId, directory, shard.lagReason, isExported));
       }
     }
+    laggingShards.sort(Comparator.comparingInt(LaggingShard::shardId));
     List<AffectedQueue> affectedQueues = new ArrayList<>();
     for (QueueRecord queue : metadata.getQueues().values()) {
       Collection<ShardPlan> shards = layout.listShardsOfQueue(queue.getQueue().getQueueId());

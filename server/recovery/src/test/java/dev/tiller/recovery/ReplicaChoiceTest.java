@@ -105,6 +105,16 @@ class ReplicaChoiceTest extends RecoveryFixture {
   }
 
   @Test
+  void majorityWhoseNewestReplicaIsIncompleteIsReported() throws IOException {
+    getReplica(3, 1).lastIndex = 150;
+    getReplica(3, 1).omissions = Omissions.INSERTS;
+
+    recoverCluster();
+
+    assertEveryQueueIsListed("knows to be committed");
+  }
+
+  @Test
   void divergedReplicaIsReported() throws IOException {
     getReplica(1, 1).term = 3;
     getReplica(1, 1).lastIndex = 90;

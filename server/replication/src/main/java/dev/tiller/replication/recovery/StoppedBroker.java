@@ -118,7 +118,7 @@ public final class StoppedBroker implements AutoCloseable {
     return Omissions.UNKNOWN;
   }
 
-  private static boolean omitsPut(Entry entry) {
+  static boolean omitsPut(Entry entry) {
     MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
     while (decoder.readMutation()) {
       if (decoder.isOmitted() && decoder.getType() == MutationType.PUT) {

@@ -4,8 +4,6 @@ import static dev.tiller.simulator.scenario.Pipeline.INPUT;
 import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.client.admin.AdminClient;
-import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
@@ -59,31 +57,6 @@ class RecoveryLimitScenarioTest {
 
     brokers.get(1).crashProcess(false);
     brokers.get(1).startProcess();
-
-    assertThatSendIsSaved(pipeline);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "No command makes one of three replicas a quorum",
-      withExceptions = AssertionFailedError.class)
-  void shardResumesFromTheRemainingDiskAfterTwoAreLost() {
-    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
-    AdminClient admin = pipeline.getAdmin();
-    pipeline.saveMessages(KEY, "a");
-    List<SimulatedBroker> emptied = pipeline.listReplicas(INPUT).subList(1, 3);
-    for (SimulatedBroker broker : emptied) {
-      broker.crashProcess(true);
-      broker.getDisk().eraseData();
-    }
-    pipeline.runForMs(3000);
-    emptied.forEach(SimulatedBroker::startProcess);
-    pipeline.runForMs(3000);
-
-    for (SimulatedBroker broker : pipeline.listBrokers()) {
-      BrokerDescription description = pipeline.awaitResult(admin.describeBroker(broker + ":1"));
-      pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
-    }
 
     assertThatSendIsSaved(pipeline);
   }
