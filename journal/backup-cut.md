@@ -26,3 +26,8 @@ Raising the number requests no commit. A number that is sent but lost in a failo
 
 Until the first backup, transfers and log entries are unchanged. After it, a transfer has 8 more bytes, and its response and each batch's shard row at most 9 more.
 A cut costs each replica one checkpoint, and its leader the compaction of the entries that it held.
+
+## The simulator
+
+A quarter of the seeds take backups under their faults, and restore up to two. In seeds 1 to 500, 515 backups completed and 215 were restored without a wrong state.
+Three planted bugs were caught within 120 seeds: no number on transfers, none on responses, and entries that stay held.

@@ -11,6 +11,9 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.shard.replica.CutSource;
 import dev.tiller.simulator.cluster.MemoryBackupLocation;
 import dev.tiller.simulator.cluster.SimulatedBroker;
@@ -108,6 +111,26 @@ class BackupScenarioTest {
       assertThat(copy.getStats(INPUT).storedTotal()).isEqualTo(stateLength);
       assertThat(copy.getStats(OUTPUT).committedTotal()).isEqualTo(stateLength);
     }
+  }
+
+  @ScenarioTest
+  void catalogHasAQueueThatIsCreatedWhileTheCutIsDelayed(Pipeline source) {
+    List<RequestBody> heldRequests = new ArrayList<>();
+    source
+        .getNetwork()
+        .holdRequests(
+            body ->
+                ProtobufRequest.unwrapRequest(body).getLogCatalogVersion().getCutNumber() != 0
+                    && heldRequests.add(body),
+            5000);
+    CompletableFuture<BackupProgress> backup = source.getCluster().createBackup();
+    source.runUntil(() -> !heldRequests.isEmpty());
+
+    source.awaitResult(source.getAdmin().createQueue("late", QueueOptions.DEFAULT));
+
+    source.awaitResult(backup);
+    Pipeline copy = restoreCopy(source);
+    assertThat(copy.awaitErrorCode(copy.getAdmin().getQueue("late"))).isNull();
   }
 
   @ScenarioTest
