@@ -21,7 +21,7 @@ stays `CONFLICT` for the released clients, and has a `retry_url` too.
 - A `PUT` without a ticket is first tried as a creation, which also succeeds if the queue has those settings. Only its conflict leads to the 428.
   A late creation and a late open of a producer remain possible, and destroy nothing.
 - **A second hole:** a purge may have a ticket without an `id`. A shard tracks purges by queue ID, so for 3 s it accepted the used ticket for a new
-  queue of the same name. The gateway now writes the request's route key into the ticket, and treats a ticket for another one as empty.
+  queue of the same name on that shard. The gateway now writes the request's route key into the ticket, and treats a ticket for another one as empty.
 
 **Cost.** One more HTTP request for each such write. No broker protocol changed.
 

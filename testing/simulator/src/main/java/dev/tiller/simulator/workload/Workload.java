@@ -238,6 +238,7 @@ public final class Workload {
           || stats.leased() != 0
           || stats.delayed() != 0
           || stats.parkedKeys() != 0
+          || stats.deliverableKeys() != 0
           || !stats.outboxLag().isZero()) {
         return queue + " has " + stats;
       }

@@ -73,16 +73,18 @@ class HttpLateRequestTest extends HttpFixture {
     assertThat(readQueueField("ready")).isEqualTo(1);
   }
 
+  /** A later queue of the same name may be on the ticket's shard, as some of these queues are. */
   @Test
-  void copyOfAPurgeWithOnlyATicketKeepsTheMessagesOfALaterQueue() {
-    String purge = writeWithTicket("POST", queuePath + "/purge", "");
-    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
-    http.put(queuePath, "").expectSuccess();
-    sendMessage("'body':''");
+  void purgesTicketIsInvalidForAnotherQueueId() {
+    for (int index = 0; index < 64; index++) {
+      String otherPath = queuePath + "-" + index;
+      http.put(otherPath, "").expectSuccess();
+      String retryUrl = fetchRetryUrl("POST", queuePath + "/purge", "");
 
-    http.post(purge, "").expectProblem(409, "CONFLICT");
-
-    assertThat(readQueueField("ready")).isEqualTo(1);
+      http.post(otherPath + "/purge?" + retryUrl.substring(retryUrl.indexOf("ticket=")), "")
+          .expectProblem(409, "CONFLICT");
+      http.sendGuarded("DELETE", otherPath, "").expectSuccess();
+    }
   }
 
   @Test
