@@ -2,6 +2,7 @@ package dev.tiller.cli.flood;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tiller.cli.http.HttpCaller;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.protocol.Limits;
@@ -87,11 +88,18 @@ final class HttpPayloads {
     builder.parameters.put("lease", data.createLease("failing", "key"));
     builder.addRequest("POST /v1/leases/{lease}/nack", "{'action':'dead_letter'}");
     builder.parameters.put("queue", "failing");
-    builder.addRequest("PUT /v1/queues/{queue}", "{'max_depth':10}");
+    builder.addGuardedQueueRequest(broker, "PUT", "{'max_depth':10}");
     client.getAdminClient().createQueue("deleted", QueueOptions.DEFAULT).join();
     builder.parameters.put("queue", "deleted");
-    builder.addRequest("DELETE /v1/queues/{queue}", "");
+    builder.addGuardedQueueRequest(broker, "DELETE", "");
     return builder.payloads;
+  }
+
+  /** The first copy uses the ticket. The others change nothing, but wait for its effect. */
+  private void addGuardedQueueRequest(LocalBroker broker, String method, String body) {
+    String path = "/v1/queues/" + parameters.get("queue");
+    String retryUrl = HttpCaller.forBroker(broker).fetchRetryUrl(method, path, body);
+    addRequest(method + " /v1/queues/{queue}" + retryUrl.substring(path.length()), body);
   }
 
   private void addSmallRoutes(String parameter) {

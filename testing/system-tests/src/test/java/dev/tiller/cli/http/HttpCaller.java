@@ -94,6 +94,13 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
     return retryUrl == null ? reply : sendGuarded(method, retryUrl.asText(), body);
   }
 
+  /** Asserts that a request gets {@code GUARD_REQUIRED}, and returns its retry_url. */
+  public String fetchRetryUrl(String method, String path, String body) {
+    Reply refusal = sendRequest(method, path, body).await();
+    refusal.expectProblem(428, "GUARD_REQUIRED");
+    return ApiDescription.parseJson(refusal.body()).get("retry_url").asText();
+  }
+
   public Future<Reply> sendRequest(String method, String path, String body) {
     RequestOptions options =
         new RequestOptions().setMethod(HttpMethod.valueOf(method)).setURI(path);

@@ -23,11 +23,11 @@ class HttpLateRequestTest extends HttpFixture {
     sendMessage("'body':''");
     List<String> requestLines =
         List.of(
-            "DELETE " + fetchRetryUrl("DELETE", queuePath, ""),
-            "POST " + fetchRetryUrl("POST", queuePath + "/purge", ""),
+            "DELETE " + http.fetchRetryUrl("DELETE", queuePath, ""),
+            "POST " + http.fetchRetryUrl("POST", queuePath + "/purge", ""),
             "PUT " + queuePath + "-new",
             "POST " + producerPath + "/open",
-            "DELETE " + fetchRetryUrl("DELETE", producerPath, ""));
+            "DELETE " + http.fetchRetryUrl("DELETE", producerPath, ""));
     LocalBroker broker = cluster.getBroker(0);
     broker.getProcess().pause();
     try {
@@ -49,7 +49,7 @@ class HttpLateRequestTest extends HttpFixture {
 
   @Test
   void copiesOfADeletionKeepALaterQueue() {
-    String retryUrl = fetchRetryUrl("DELETE", queuePath, "");
+    String retryUrl = http.fetchRetryUrl("DELETE", queuePath, "");
     assertThat(retryUrl).startsWith(queuePath + "?id=" + readQueueField("id") + "&ticket=");
     http.sendRequest("DELETE", retryUrl, "").await().expectSuccess();
     http.get(queuePath).expectProblem(404, "QUEUE_NOT_FOUND");
@@ -63,7 +63,7 @@ class HttpLateRequestTest extends HttpFixture {
 
   @Test
   void copiesOfAPurgeKeepALaterMessage() {
-    String retryUrl = fetchRetryUrl("POST", queuePath + "/purge", "");
+    String retryUrl = http.fetchRetryUrl("POST", queuePath + "/purge", "");
     http.post(retryUrl, "").expectSuccess();
     sendMessage("'body':''");
 
@@ -79,7 +79,7 @@ class HttpLateRequestTest extends HttpFixture {
     for (int index = 0; index < 64; index++) {
       String otherPath = queuePath + "-" + index;
       http.put(otherPath, "").expectSuccess();
-      String retryUrl = fetchRetryUrl("POST", queuePath + "/purge", "");
+      String retryUrl = http.fetchRetryUrl("POST", queuePath + "/purge", "");
 
       http.post(otherPath + "/purge?" + retryUrl.substring(retryUrl.indexOf("ticket=")), "")
           .expectProblem(409, "CONFLICT");
@@ -89,7 +89,7 @@ class HttpLateRequestTest extends HttpFixture {
 
   @Test
   void copiesOfAnUpdateKeepALaterSetting() {
-    String retryUrl = fetchRetryUrl("PUT", queuePath, "{'max_attempts':7}");
+    String retryUrl = http.fetchRetryUrl("PUT", queuePath, "{'max_attempts':7}");
     http.put(retryUrl, "{'max_attempts':7}").expectSuccess();
     http.sendGuarded("PUT", queuePath, "{'max_attempts':8}").expectSuccess();
 
@@ -101,8 +101,8 @@ class HttpLateRequestTest extends HttpFixture {
 
   @Test
   void copiesOfAProducersDeletionAndResetKeepItsLaterSequence() {
-    String reset = fetchRetryUrl("POST", producerPath + "/reset", "{'next_sequence':1}");
-    String deletion = fetchRetryUrl("DELETE", producerPath, "");
+    String reset = http.fetchRetryUrl("POST", producerPath + "/reset", "{'next_sequence':1}");
+    String deletion = http.fetchRetryUrl("DELETE", producerPath, "");
     assertThat(deletion).startsWith(producerPath + "?epoch=" + epoch + "&ticket=");
     http.sendRequest("DELETE", deletion, "").await().expectSuccess();
     epoch = http.post(producerPath + "/open", "").expectSuccess().get("epoch").asLong();
@@ -129,9 +129,9 @@ class HttpLateRequestTest extends HttpFixture {
   @Test
   void retryUrlKeepsTheOtherParameters() {
     String purge = queuePath + "/purge?after=&ID=" + readQueueField("id");
-    assertThat(fetchRetryUrl("POST", purge, "")).startsWith(purge + "&ticket=");
+    assertThat(http.fetchRetryUrl("POST", purge, "")).startsWith(purge + "&ticket=");
     String deletion = producerPath + "?epoch=" + epoch;
-    assertThat(fetchRetryUrl("DELETE", deletion, "")).startsWith(deletion + "&ticket=");
+    assertThat(http.fetchRetryUrl("DELETE", deletion, "")).startsWith(deletion + "&ticket=");
 
     sendMessage("'body':''");
     assertJson(
@@ -241,12 +241,6 @@ class HttpLateRequestTest extends HttpFixture {
                             assertThat(broker.getLogFile())
                                 .content()
                                 .contains("action=redrive_step count=1 queue=" + queue)));
-  }
-
-  private String fetchRetryUrl(String method, String path, String body) {
-    Reply refusal = http.sendRequest(method, path, body).await();
-    refusal.expectProblem(428, "GUARD_REQUIRED");
-    return ApiDescription.parseJson(refusal.body()).get("retry_url").asText();
   }
 
   /**
