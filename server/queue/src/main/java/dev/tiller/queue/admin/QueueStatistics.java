@@ -142,10 +142,12 @@ public final class QueueStatistics implements ShardComponent {
     }
     operation.start(
         () -> {
-          for (QueueState queue : queues) {
-            call.response.addQueueStats(
-                describeQueue(queue, requireNonNull(oldestTimes.get(queue))));
-          }
+          // A request may repeat a queue, whose description visits all its keys in memory.
+          Map<QueueState, ShardQueueStats> descriptions = new HashMap<>();
+          oldestTimes.forEach(
+              (queue, oldest) -> descriptions.put(queue, describeQueue(queue, oldest)));
+          queues.forEach(
+              queue -> call.response.addQueueStats(requireNonNull(descriptions.get(queue))));
           call.respondAfterCommit();
         });
   }
