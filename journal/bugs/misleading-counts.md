@@ -22,8 +22,7 @@ help: a count from before the wait is partial, and one from after it can include
 It groups the evicted keys in backoff by the second in which that ends. A request waits up to 2 s for the scan, and otherwise reports a lower bound, marked as inexact.
 For a shard of the previous release, the client substitutes `ready`, because 0 would stop the workers.
 
-The first version walked a queue's keys in memory once for each occurrence of its ID in a request, which may repeat it 100,000 times. `OutageFloodTest` sends such
-requests, and its broker then drained the flood too slowly.
+The first version walked a queue's keys in memory once for each occurrence of its ID in a request, which may repeat it 100,000 times. It now describes each queue once.
 
 **Cost.** One scan of a queue's key rows per leader, if it has keys outside memory and its counts are requested. Speed was not measured.
 
