@@ -11,6 +11,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.replica.ReplicaStaging;
+import dev.tiller.storage.checkpoint.BulkBatch;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.io.IOException;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes staged rows to their final keys, marked like those of a partial snapshot. Thread-safe. */
 final class StagedReplicas implements ReplicaStaging {
+  /** The size of the files of a compaction. */
+  private static final long MAX_BATCH_BYTES = 64 << 20;
+
   private final HostContext host;
   private final CheckpointWriter writer;
 
@@ -36,6 +40,8 @@ final class StagedReplicas implements ReplicaStaging {
     CheckpointBatch batch = new CheckpointBatch();
     batch.put(rows.markerKey, Records.toRouteRange(range).toByteString());
     writer.writeBatch(batch);
+    // Over the deleted rows of an interrupted load, compactions would rewrite all of the new ones.
+    writer.submitTask(() -> StoredRanges.reclaimSpace(host.storage.getStore(), range));
     return rows;
   }
 
@@ -58,20 +64,28 @@ final class StagedReplicas implements ReplicaStaging {
     }
 
     @Override
-    public CompletableFuture<Void> writeRows(List<Row> rows) {
-      if (host.disk.isFull()) {
-        return CompletableFuture.failedFuture(new IOException("the broker's disk is full"));
+    public RowWriter createWriter() {
+      return new BulkWriter(this);
+    }
+
+    /** Takes ownership of a finished batch. */
+    synchronized CompletableFuture<Void> writeBatch(BulkBatch batch, long batchBytes) {
+      if (isClosed) {
+        batch.close();
+        return CompletableFuture.completedFuture(null);
       }
-      CheckpointBatch batch = new CheckpointBatch();
-      rows.forEach(row -> batch.put(RowKeys.encodeKey(row.key()), row.value()));
-      synchronized (this) {
-        if (!isClosed) {
-          sizeBytes += batch.getSizeBytes();
-          writer.writeBatch(batch);
-        }
-      }
+      sizeBytes += batchBytes;
       CompletableFuture<Void> result = new CompletableFuture<>();
-      writer.submitTask(() -> result.complete(null));
+      writer.submitTask(
+          () -> {
+            if (host.storage.getStore().isDamaged()) {
+              result.completeExceptionally(new IOException("the broker's store is damaged"));
+            } else {
+              batch.write();
+              result.complete(null);
+            }
+            batch.close();
+          });
       return result;
     }
 
@@ -117,6 +131,60 @@ final class StagedReplicas implements ReplicaStaging {
       long deletedBytes = sizeBytes;
       writer.submitTask(() -> host.disk.reclaimRange(range, deletedBytes));
       host.directory.releaseRange(range);
+    }
+  }
+
+  /** Ends a batch with each table, so that it overlaps no other shard's. */
+  private final class BulkWriter implements RowWriter {
+    private final StagedRows target;
+    private CompletableFuture<Void> writes = CompletableFuture.completedFuture(null);
+    private @Nullable BulkBatch batch;
+    private int table;
+    private long batchBytes;
+
+    BulkWriter(StagedRows target) {
+      this.target = target;
+    }
+
+    @Override
+    public void writeRow(Row row) throws IOException {
+      if (row.key().table() != table || batchBytes >= MAX_BATCH_BYTES) {
+        submitBatch();
+      }
+      if (batch == null) {
+        if (host.disk.isFull()) {
+          throw new IOException("the broker's disk is full");
+        }
+        batch = host.storage.getStore().createBulkBatch();
+        table = row.key().table();
+      }
+      ByteString key = RowKeys.encodeKey(row.key());
+      batch.put(key, row.value());
+      batchBytes += key.size() + row.value().size();
+    }
+
+    @Override
+    public CompletableFuture<Void> finish() {
+      submitBatch();
+      return writes;
+    }
+
+    @Override
+    public void close() {
+      if (batch != null) {
+        batch.close();
+        batch = null;
+      }
+    }
+
+    private void submitBatch() {
+      BulkBatch finished = batch;
+      if (finished != null) {
+        finished.finish();
+        batch = null;
+        writes = CompletableFuture.allOf(writes, target.writeBatch(finished, batchBytes));
+        batchBytes = 0;
+      }
     }
   }
 }

@@ -12,10 +12,11 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowRewriter;
+import dev.tiller.shard.replica.ReplicaStaging.RowWriter;
 import dev.tiller.shard.replica.ReplicaStaging.StagedReplica;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies, rewrites and stages one broker's shards of a backup, several at a time. Thread-safe.
  */
 public final class BackupLoad {
-  private static final int BATCH_BYTES = 1 << 20;
+  private static final int STEP_BYTES = 4 << 20;
 
   private final BackupEnvironment environment;
   private final LoadBackup request;
@@ -92,6 +93,7 @@ public final class BackupLoad {
     backup.getManifest().getShardsList().stream()
         .filter(shard -> shard.getShardId() != RouteKeys.CONTROLLER_SHARD_ID)
         .filter(shard -> shardIds.contains(shard.getShardId()))
+        .sorted(Comparator.<ShardBackup>comparingLong(BackupReader::getSizeBytes).reversed())
         .forEach(this::stageShard);
     long sizeBytes = pendingShards.stream().mapToLong(BackupReader::getSizeBytes).sum();
     long capacityBytes = environment.staging().getCapacityBytes();
@@ -108,9 +110,15 @@ public final class BackupLoad {
     CompletableFuture<?>[] workers =
         new CompletableFuture<?>[BackupEnvironment.CONCURRENT_TASK_COUNT];
     for (int index = 0; index < workers.length; index++) {
-      Worker worker = new Worker(backup);
-      workers[index] = worker.finished;
-      environment.executor().execute(worker::copyBatch);
+      // A failure stops the other workers, and fails the result once they have finished too.
+      workers[index] =
+          copyPendingShards(backup)
+              .whenComplete(
+                  (unused, failure) -> {
+                    if (failure != null) {
+                      isStopped = true;
+                    }
+                  });
     }
     return CompletableFuture.allOf(workers);
   }
@@ -130,93 +138,91 @@ public final class BackupLoad {
     return new KeyRange(shard.getStartKey(), shard.getEndKey());
   }
 
-  private record OpenShard(ShardReader reader, RowRewriter rewriter, StagedReplica replica) {}
+  /** Copies the next shard, and then continues with the others. */
+  private CompletableFuture<Void> copyPendingShards(BackupReader backup) {
+    ShardBackup shard = isStopped ? null : pendingShards.poll();
+    if (shard == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return environment
+        .submitTask(() -> new ShardCopy(backup, shard))
+        .thenCompose(ShardCopy::start)
+        .thenCompose(unused -> copyPendingShards(backup));
+  }
 
-  /** Copies one shard after another. It reads a batch while the previous one is being written. */
-  private final class Worker {
-    final CompletableFuture<Void> finished = new CompletableFuture<>();
-    private final BackupReader backup;
-    private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
-    private @Nullable OpenShard current;
+  /** Runs in steps, so that the load can stop and a broker can shut down between them. */
+  private final class ShardCopy {
+    private final CompletableFuture<Void> finished = new CompletableFuture<>();
+    private final ShardReader reader;
+    private final RowRewriter rewriter;
+    private final RowWriter writer;
 
-    Worker(BackupReader backup) {
-      this.backup = backup;
+    ShardCopy(BackupReader backup, ShardBackup shard) throws IOException {
+      RowRewriter.Parameters parameters = RestoredMetadata.toParameters(request.getRestore());
+      rewriter = environment.rewriters().createRewriter(toRange(shard), parameters);
+      writer = requireNonNull(getReplicas().get(shard.getShardId())).createWriter();
+      reader = backup.openShard(shard);
     }
 
-    void copyBatch() {
+    CompletableFuture<Void> start() {
+      environment.executor().execute(this::runStep);
+      return finished.whenComplete((unused, failure) -> closeFiles());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the finished future.
+    private void runStep() {
       try {
-        OpenShard shard = current != null ? current : openNextShard();
-        if (shard == null || isStopped) {
-          runAfterWrite(lastWrite, () -> finish(null));
+        if (isStopped) {
+          finished.complete(null);
+        } else if (copyRows()) {
+          environment.executor().execute(this::runStep);
         } else {
-          CompletableFuture<Void> previousWrite = lastWrite;
-          lastWrite = shard.replica().writeRows(readBatch(shard));
-          runAfterWrite(previousWrite, this::copyBatch);
+          writer
+              .finish()
+              .whenCompleteAsync((unused, failure) -> finish(failure), environment.executor());
         }
       } catch (IOException | RuntimeException e) {
         finish(e);
       }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the finished future.
-    private void runAfterWrite(CompletableFuture<Void> write, Runnable action) {
-      write.whenComplete(
-          (unused, failure) ->
-              environment.executor().execute(failure == null ? action : () -> finish(failure)));
-    }
-
-    private @Nullable OpenShard openNextShard() throws IOException {
-      ShardBackup shard = pendingShards.poll();
-      if (shard != null) {
-        RowRewriter.Parameters parameters = RestoredMetadata.toParameters(request.getRestore());
-        current =
-            new OpenShard(
-                backup.openShard(shard),
-                environment.rewriters().createRewriter(toRange(shard), parameters),
-                requireNonNull(getReplicas().get(shard.getShardId())));
-      }
-      return current;
-    }
-
-    private List<Row> readBatch(OpenShard shard) throws IOException {
-      List<Row> rows = new ArrayList<>();
-      ShardReader reader = shard.reader();
+    /** Returns whether rows remain. */
+    private boolean copyRows() throws IOException {
       long startBytes = reader.getReadBytes();
-      while (reader.getReadBytes() - startBytes < BATCH_BYTES) {
-        Row row = reader.readRow();
-        if (row == null) {
-          rows.addAll(shard.rewriter().createMissingRows());
-          current = null;
-          reader.close();
-          break;
+      Row row;
+      do {
+        row = reader.readRow();
+        for (Row rewritten : row == null ? rewriter.createMissingRows() : rewriteRow(row)) {
+          writer.writeRow(rewritten);
         }
-        if (row.key().table() > RowKey.MAX_TABLE) {
-          throw new InvalidBackupException(
-              "the backup has table " + row.key().table() + ", which needs a newer release");
-        }
-        Row rewritten = shard.rewriter().rewriteRow(row);
-        if (rewritten != null) {
-          rows.add(rewritten);
-        }
-      }
+      } while (row != null && reader.getReadBytes() - startBytes < STEP_BYTES);
       remainingBytes.addAndGet(startBytes - reader.getReadBytes());
-      return rows;
+      return row != null;
     }
 
-    /** A failure stops the other workers, and fails the result once they have finished too. */
-    private void finish(@Nullable Throwable failure) {
-      try {
-        if (current != null) {
-          current.reader().close();
-        }
-      } catch (IOException e) {
-        // The shard is incomplete, so the load has already failed or was discarded.
+    private List<Row> rewriteRow(Row row) throws InvalidBackupException {
+      if (row.key().table() > RowKey.MAX_TABLE) {
+        throw new InvalidBackupException(
+            "the backup has table " + row.key().table() + ", which needs a newer release");
       }
+      Row rewritten = rewriter.rewriteRow(row);
+      return rewritten == null ? List.of() : List.of(rewritten);
+    }
+
+    private void finish(@Nullable Throwable failure) {
       if (failure == null) {
         finished.complete(null);
       } else {
-        isStopped = true;
         finished.completeExceptionally(failure);
+      }
+    }
+
+    private void closeFiles() {
+      writer.close();
+      try {
+        reader.close();
+      } catch (IOException e) {
+        // The outcome of the copy is already known.
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
+import dev.tiller.storage.checkpoint.BulkBatch;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
@@ -123,6 +124,12 @@ public final class RepairableStore implements CheckpointStore {
     if (target != null) {
       target.applyBatch(batch);
     }
+  }
+
+  /** The copy does not get the batch, so write it only while the store is not damaged. */
+  @Override
+  public BulkBatch createBulkBatch() {
+    return current.createBulkBatch();
   }
 
   @Override

@@ -23,7 +23,7 @@ public final class StoredRanges {
   }
 
   /** Frees the disk space of the deleted rows in {@code range}. It blocks. */
-  static void reclaimSpace(CheckpointStore store, KeyRange range) {
+  public static void reclaimSpace(CheckpointStore store, KeyRange range) {
     for (int table = 1; table <= RowKey.MAX_TABLE; table++) {
       store.reclaimSpace(
           RowKeys.encodeBound(table, range.start()), RowKeys.encodeBound(table, range.end()));

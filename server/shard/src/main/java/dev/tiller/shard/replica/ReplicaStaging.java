@@ -2,6 +2,7 @@ package dev.tiller.shard.replica;
 
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,22 @@ import org.jspecify.annotations.Nullable;
  * arbitrary thread.
  */
 public interface ReplicaStaging {
+  /** Adds rows, unless their replica was discarded. Methods block. Not thread-safe. */
+  interface RowWriter extends AutoCloseable {
+    /** Adds a row. Those of one table must be consecutive and in order. */
+    void writeRow(Row row) throws IOException;
+
+    /** Stores the remaining rows. The future completes once all are stored. */
+    CompletableFuture<Void> finish();
+
+    /** Drops the remaining rows. */
+    @Override
+    void close();
+  }
+
   /** The rows of one shard. Only the first of the last two methods has an effect. */
   interface StagedReplica {
-    /** Adds rows, unless the replica was discarded. The future fails if the disk is full. */
-    CompletableFuture<Void> writeRows(List<Row> rows);
+    RowWriter createWriter();
 
     /** Like {@link ReplicaManager#createReplica}, with the rows written so far. */
     CompletableFuture<Void> createReplica(List<Integer> voterIds);

@@ -20,6 +20,28 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
   /** Applies a batch atomically. It is visible at once and durable after {@link #flush}. */
   void write(CheckpointBatch batch);
 
+  /** Starts a batch for loading many rows. By default it is an ordinary batch in memory. */
+  default BulkBatch createBulkBatch() {
+    CheckpointBatch batch = new CheckpointBatch();
+    return new BulkBatch() {
+      @Override
+      public void put(ByteString key, ByteString value) {
+        batch.put(key, value);
+      }
+
+      @Override
+      public void finish() {}
+
+      @Override
+      public void write() {
+        CheckpointStore.this.write(batch);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   /** Makes every batch written before this call durable. */
   void flush();
 

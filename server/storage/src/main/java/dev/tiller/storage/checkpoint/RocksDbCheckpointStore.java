@@ -8,6 +8,7 @@ import static dev.tiller.storage.checkpoint.RocksDbReads.readValues;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.DataDirectory;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.LocalFileSystem;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -67,6 +71,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbCheckpointStore.class);
   private static final long MAX_MEMTABLE_BYTES = 64L << 30;
   private static final String DAMAGE_MARKER_FILE = "DAMAGED";
+  private static final String BULK_DIRECTORY = "bulk";
   private static final long STALL_RETRY_NANOS = 1_000_000;
 
   /**
@@ -99,7 +104,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
    */
   private final WriteBatchEncoder encoder = new WriteBatchEncoder();
 
-  /** Kept after a failed write, which has already changed the sample in memory. */
+  /** Kept after an ingestion or a failed write, which has already changed the sample in memory. */
   private CheckpointBatch unwrittenSampleUpdates = new CheckpointBatch();
 
   private boolean closed;
@@ -139,6 +144,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       Path directory, RocksDbSettings settings, MeterRegistry registry) {
     RocksDbLibrary.loadLibrary(directory);
     ManifestVerifier.verifyManifest(directory);
+    deleteBulkFiles(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     options
         .getOptions()
@@ -152,6 +158,14 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     } catch (RocksDBException e) {
       options.close();
       throw translateException("cannot open checkpoint store " + directory, e);
+    }
+  }
+
+  private static void deleteBulkFiles(Path directory) {
+    try {
+      DataDirectory.deleteRecursively(directory.resolve(BULK_DIRECTORY));
+    } catch (IOException e) {
+      throw new StorageException("cannot delete the unfinished bulk batches in " + directory, e);
     }
   }
 
@@ -185,6 +199,45 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       sizeSample.recordBatch(batch, unwrittenSampleUpdates);
       writeBatches(batch, unwrittenSampleUpdates, BLOCK_SEPARATOR);
       unwrittenSampleUpdates = new CheckpointBatch();
+    }
+  }
+
+  @Override
+  public BulkBatch createBulkBatch() {
+    try {
+      Path file =
+          Files.createDirectories(directory.resolve(BULK_DIRECTORY))
+              .resolve(UUID.randomUUID() + ".sst");
+      return runQuery(
+          "bulk write",
+          () -> new TableFileBatch(file, new Options(options.getOptions()), this::ingestFile));
+    } catch (IOException e) {
+      throw new StorageException("cannot start a bulk batch in " + directory, e);
+    }
+  }
+
+  /**
+   * The file is durable at once, so the earlier batches must be too. The next write stores the
+   * sample's changes: each flush adds a file that spans all keys, and their compaction would
+   * rewrite the ingested ones.
+   */
+  private void ingestFile(TableFileBatch batch) {
+    synchronized (encoder) {
+      if (!unflushedBatches.isEmpty()) {
+        flush();
+      }
+      runUpdate(
+          "ingestion",
+          () -> {
+            try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
+              database.ingestExternalFile(
+                  List.of(batch.getFile().toString()), ingestion.setMoveFiles(true));
+            }
+          });
+      for (TableFileBatch.SampledRow row : batch.getSampledRows()) {
+        sizeSample.recordPut(
+            row.key().toByteArray(), row.sizeBytes() - row.key().size(), unwrittenSampleUpdates);
+      }
     }
   }
 

@@ -31,7 +31,7 @@ final class SizeSample {
   private static final int KEY_PREFIX_BYTES = 14;
 
   private static final int FINGERPRINT_OFFSET = START_KEY.size() + KEY_PREFIX_BYTES;
-  private static final long MIN_INTERVAL_BYTES = 64 << 10;
+  static final int MIN_INTERVAL_BYTES = 64 << 10;
   private static final long INTERVALS_PER_STORE = 32_768;
 
   private final Object2LongSortedMap<byte[]> weights =

@@ -50,6 +50,10 @@ final class UnflushedBatches {
     }
   }
 
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
   void releaseAllBatches() {
     releaseBatches(Long.MAX_VALUE);
   }
