@@ -7,6 +7,7 @@ import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.BackupStorage;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Principal;
@@ -21,6 +22,8 @@ public final class RequestChecks {
 
   /** A DNS name of the greatest length, a colon and a port. */
   private static final int MAX_ADDRESS_LENGTH = 259;
+
+  private static final int MAX_STORAGE_BYTES = 16 << 10;
 
   private RequestChecks() {}
 
@@ -109,6 +112,13 @@ public final class RequestChecks {
             ("cluster %s has one replica per shard, which allows only one broker;"
                     + " stop it, and migrate it with \"tiller cluster recover --replicas 3\"")
                 .formatted(cluster.getClusterId()));
+  }
+
+  /** Limits the size of a backup location with its credentials. */
+  public static void checkStorage(BackupStorage storage) {
+    RefusalException.throwIfPresent(
+        Validation.checkRange(
+            "the size of storage", storage.getSerializedSize(), 1, MAX_STORAGE_BYTES));
   }
 
   /** Requires the form {@code host:port}. */

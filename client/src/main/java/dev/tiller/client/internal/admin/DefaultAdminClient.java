@@ -550,7 +550,7 @@ public final class DefaultAdminClient implements AdminClient {
     RetryingRequest.start(
         pool,
         operation.getRemainingMs(),
-        handler -> pool.send(address, request, handler),
+        handler -> pool.send(address, handler.attachTicket(request), handler),
         callback);
   }
 

@@ -159,7 +159,7 @@ final class AgentRequestHandler {
       backups.awaitBackup(call, request.getBackupId());
       return;
     }
-    backups.checkRequest(request);
+    backups.acceptRequest(request, call.getRequest().getTicket());
     CreateBackup.Builder audited = request.toBuilder();
     audited.getStorageBuilder().clearS3Credentials();
     runAfterAudit(call, "create_backup", audited.build(), () -> backups.startBackup(call, request));

@@ -1,6 +1,8 @@
 package dev.tiller.controller.agent;
 
+import com.google.common.base.Suppliers;
 import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.RequestChecks;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.AgentResponse;
 import dev.tiller.protocol.wire.BackupStatus;
@@ -8,10 +10,13 @@ import dev.tiller.protocol.wire.CreateBackup;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.TicketIssuer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,18 +29,27 @@ final class BackupCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupCoordinator.class);
   private static final long DEFAULT_BYTES_PER_S = 64 << 20;
   private static final long MIN_BYTES_PER_S = 1 << 20;
+  private static final String TICKET_OBJECT = "backup";
   private static final int MAX_HOLD_MS = 1000;
   private static final int CALLER_TIMEOUT_MS = 60_000;
 
   private final AgentContext context;
+  private final Supplier<TicketIssuer<String>> tickets;
   private @Nullable Operation current;
 
   BackupCoordinator(AgentContext context) {
     this.context = context;
+    tickets =
+        Suppliers.memoize(
+            () -> new TicketIssuer<>(context.getLoop(), context.environment().random()));
   }
 
-  /** Throws {@link RefusalException} unless {@code request} can start a backup. */
-  void checkRequest(CreateBackup request) {
+  /**
+   * Throws {@link RefusalException} unless {@code request} can start a backup. A late copy must not
+   * cancel a later backup.
+   */
+  void acceptRequest(CreateBackup request, Ticket ticket) {
+    RequestChecks.checkStorage(request.getStorage());
     if (context.membership().getBrokerId() == 0) {
       throw context.createNoClusterRefusal();
     }
@@ -44,6 +58,8 @@ final class BackupCoordinator {
           Validation.checkRange(
               "max_bytes_per_s", request.getMaxBytesPerS(), MIN_BYTES_PER_S, Long.MAX_VALUE));
     }
+    RefusalException.throwIfPresent(tickets.get().checkTicket(ticket, TICKET_OBJECT));
+    tickets.get().recordWrite(TICKET_OBJECT);
   }
 
   /** Starts a backup, and answers with its ID. */

@@ -1,5 +1,6 @@
 package dev.tiller.controller.agent;
 
+import dev.tiller.backup.BackupIds;
 import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.format.BackupManifest;
 import dev.tiller.backup.format.ShardBackup;
@@ -63,6 +64,11 @@ final class RestoreCoordinator {
       Call call,
       RestoreCluster request,
       Map<String, BootstrapPromise> promises) {
+    RequestChecks.checkStorage(request.getStorage());
+    if (!request.getBackupId().isEmpty() && !BackupIds.isValid(request.getBackupId())) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST, "backup_id is not an ID that \"tiller backup list\" shows");
+    }
     this.context = context;
     this.call = call;
     this.request = request;

@@ -8,7 +8,6 @@ import static dev.tiller.storage.checkpoint.RocksDbReads.readValues;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
-import dev.tiller.storage.DataDirectory;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.LocalFileSystem;
@@ -21,7 +20,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,14 +33,9 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.Options;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
@@ -71,7 +64,6 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbCheckpointStore.class);
   private static final long MAX_MEMTABLE_BYTES = 64L << 30;
   private static final String DAMAGE_MARKER_FILE = "DAMAGED";
-  private static final String BULK_DIRECTORY = "bulk";
   private static final long STALL_RETRY_NANOS = 1_000_000;
 
   /**
@@ -144,7 +136,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       Path directory, RocksDbSettings settings, MeterRegistry registry) {
     RocksDbLibrary.loadLibrary(directory);
     ManifestVerifier.verifyManifest(directory);
-    deleteBulkFiles(directory);
+    TableFileBatch.deleteFiles(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     options
         .getOptions()
@@ -158,14 +150,6 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     } catch (RocksDBException e) {
       options.close();
       throw translateException("cannot open checkpoint store " + directory, e);
-    }
-  }
-
-  private static void deleteBulkFiles(Path directory) {
-    try {
-      DataDirectory.deleteRecursively(directory.resolve(BULK_DIRECTORY));
-    } catch (IOException e) {
-      throw new StorageException("cannot delete the unfinished bulk batches in " + directory, e);
     }
   }
 
@@ -204,16 +188,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public BulkBatch createBulkBatch() {
-    try {
-      Path file =
-          Files.createDirectories(directory.resolve(BULK_DIRECTORY))
-              .resolve(UUID.randomUUID() + ".sst");
-      return runQuery(
-          "bulk write",
-          () -> new TableFileBatch(file, new Options(options.getOptions()), this::ingestFile));
-    } catch (IOException e) {
-      throw new StorageException("cannot start a bulk batch in " + directory, e);
-    }
+    return runQuery("bulk write", () -> new TableFileBatch(directory, options, this::ingestFile));
   }
 
   /**
@@ -226,18 +201,8 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       if (!unflushedBatches.isEmpty()) {
         flush();
       }
-      runUpdate(
-          "ingestion",
-          () -> {
-            try (IngestExternalFileOptions ingestion = new IngestExternalFileOptions()) {
-              database.ingestExternalFile(
-                  List.of(batch.getFile().toString()), ingestion.setMoveFiles(true));
-            }
-          });
-      for (TableFileBatch.SampledRow row : batch.getSampledRows()) {
-        sizeSample.recordPut(
-            row.key().toByteArray(), row.sizeBytes() - row.key().size(), unwrittenSampleUpdates);
-      }
+      runUpdate("ingestion", () -> batch.ingestFile(database));
+      batch.recordSizes(sizeSample, unwrittenSampleUpdates);
     }
   }
 
@@ -449,23 +414,13 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
                 database.getLongProperty("rocksdb.cur-size-all-mem-tables")));
   }
 
-  /** Returns the size of a range in the table files, deleted rows included and blobs excluded. */
-  private long estimateTableFileBytes(ByteString startKey, ByteString endKey) {
-    return runQuery(
-        "size estimate",
-        () -> {
-          try (Slice start = new Slice(startKey.toByteArray());
-              Slice end = new Slice(endKey.toByteArray())) {
-            return database
-                .getApproximateSizes(
-                    List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
-          }
-        });
-  }
-
   @Override
   public void reclaimSpace(ByteString startKey, ByteString endKey) {
-    if (isDamaged() || estimateTableFileBytes(startKey, endKey) == 0) {
+    if (isDamaged()
+        || runQuery(
+                "size estimate",
+                () -> RocksDbReads.estimateTableFileBytes(database, startKey, endKey))
+            == 0) {
       return;
     }
     requireWritable();

@@ -6,10 +6,12 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
@@ -63,6 +65,16 @@ final class RocksDbReads {
       }
       iterator.status();
       return new ScanResult(rows, false);
+    }
+  }
+
+  /** Returns the size of a range in the table files, deleted rows included and blobs excluded. */
+  static long estimateTableFileBytes(RocksDB database, ByteString startKey, ByteString endKey) {
+    try (Slice start = new Slice(startKey.toByteArray());
+        Slice end = new Slice(endKey.toByteArray())) {
+      return database
+          .getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[
+          0];
     }
   }
 }

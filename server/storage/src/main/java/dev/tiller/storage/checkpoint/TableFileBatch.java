@@ -3,6 +3,7 @@ package dev.tiller.storage.checkpoint;
 import static dev.tiller.storage.checkpoint.RocksDbErrors.translateException;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.storage.DataDirectory;
 import dev.tiller.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,9 +11,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
@@ -23,8 +27,9 @@ import org.rocksdb.SstFileWriter;
  */
 final class TableFileBatch implements BulkBatch {
   /** A row that stands for {@code sizeBytes} of the file in the {@link SizeSample}. */
-  record SampledRow(ByteString key, int sizeBytes) {}
+  private record SampledRow(ByteString key, int sizeBytes) {}
 
+  private static final String SUBDIRECTORY = "bulk";
   private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
   private final Path file;
@@ -36,20 +41,33 @@ final class TableFileBatch implements BulkBatch {
   private final SplittableRandom random = new SplittableRandom();
   private boolean isOpen;
 
-  /** Takes ownership of {@code options}. */
-  TableFileBatch(Path file, Options options, Consumer<TableFileBatch> ingestion) {
-    this.file = file;
-    this.options = options;
+  TableFileBatch(
+      Path storeDirectory, RocksDbOptions storeOptions, Consumer<TableFileBatch> ingestion) {
+    file = storeDirectory.resolve(SUBDIRECTORY).resolve(UUID.randomUUID() + ".sst");
+    options = new Options(storeOptions.getOptions());
     this.ingestion = ingestion;
     writer = new SstFileWriter(fileOptions, options);
   }
 
-  Path getFile() {
-    return file;
+  /** Deletes the files that an earlier process has left. */
+  static void deleteFiles(Path storeDirectory) {
+    try {
+      DataDirectory.deleteRecursively(storeDirectory.resolve(SUBDIRECTORY));
+    } catch (IOException e) {
+      throw new StorageException("cannot delete the bulk batches in " + storeDirectory, e);
+    }
   }
 
-  List<SampledRow> getSampledRows() {
-    return sampledRows;
+  void ingestFile(RocksDB database) throws RocksDBException {
+    try (IngestExternalFileOptions ingestionOptions = new IngestExternalFileOptions()) {
+      database.ingestExternalFile(List.of(file.toString()), ingestionOptions.setMoveFiles(true));
+    }
+  }
+
+  void recordSizes(SizeSample sample, CheckpointBatch updates) {
+    for (SampledRow row : sampledRows) {
+      sample.recordPut(row.key().toByteArray(), row.sizeBytes() - row.key().size(), updates);
+    }
   }
 
   @Override
@@ -57,12 +75,15 @@ final class TableFileBatch implements BulkBatch {
     byte[] keyBytes = key.toByteArray();
     try {
       if (!isOpen) {
+        Files.createDirectories(file.getParent());
         writer.open(file.toString());
         isOpen = true;
       }
       writer.put(keyBytes, value.toByteArray());
     } catch (RocksDBException e) {
       throw translateException("cannot write " + file, e);
+    } catch (IOException e) {
+      throw new StorageException("cannot create " + file, e);
     }
     int sizeBytes = keyBytes.length + value.size();
     if (random.nextInt(SizeSample.MIN_INTERVAL_BYTES) < sizeBytes) {

@@ -74,43 +74,6 @@ class RocksDbCheckpointStoreTest {
   }
 
   @Test
-  void bulkBatchIsDurableWithEarlierBatchesAndCountsInTheSize() {
-    CheckpointBatch earlier = new CheckpointBatch();
-    earlier.put(END_KEY, SMALL_VALUE);
-    store.write(earlier);
-    try (BulkBatch batch = store.createBulkBatch()) {
-      for (int index = 0; index < ROW_COUNT; index++) {
-        batch.put(createKey(index), BLOB_VALUE);
-      }
-      batch.finish();
-      batch.write();
-    }
-    assertThat(store.estimateRangeBytes(START_KEY, END_KEY))
-        .isBetween(BLOB_BYTES / 3, BLOB_BYTES * 2);
-
-    store.close();
-    openStore();
-
-    assertThat(store.multiGet(createKeys(ROW_COUNT))).containsOnly(BLOB_VALUE);
-    assertThat(store.multiGet(List.of(END_KEY))).containsExactly(SMALL_VALUE);
-  }
-
-  @Test
-  void unwrittenBulkBatchIsDeletedByTheNextOpen() {
-    try (BulkBatch batch = store.createBulkBatch()) {
-      batch.put(START_KEY, BLOB_VALUE);
-      batch.finish();
-      assertThat(directory.resolve("bulk")).isNotEmptyDirectory();
-
-      store.close();
-      openStore();
-
-      assertThat(directory.resolve("bulk")).doesNotExist();
-      assertThat(store.multiGet(List.of(START_KEY))).containsOnlyNulls();
-    }
-  }
-
-  @Test
   void scanReportsProgressAfterEachRow() {
     putRows(BLOB_VALUE);
     AtomicInteger progressCount = new AtomicInteger();

@@ -109,6 +109,11 @@ final class LateRequestCases {
         new Case("move_replica", "the opposite", LateRequestCases::moveTwice),
         new Case("transfer_leader", "the opposite", LateRequestCases::transferLeaderTwice),
         new Case("vouch_for_disk", "a restart", LateRequestCases::vouchThenRestart),
+        new Case("create_backup", "another backup", LateRequestCases::createBackupTwice),
+        new Case("upload_cut", "another backup", LateRequestCases::createBackupTwice),
+        new Case(
+            "record_backup_created_at_ms", "another backup", LateRequestCases::createBackupTwice),
+        new Case("restore_cluster", "a send", LateRequestCases::restoreThenSend),
         new Case("init_cluster", "a send", LateRequestCases::initThenSend));
   }
 
@@ -355,6 +360,18 @@ final class LateRequestCases {
       pipeline.listBrokers().get(0).startProcess();
       awaitHealthyShards();
     };
+  }
+
+  private Runnable createBackupTwice() {
+    Runnable createBackup = () -> awaitResult(pipeline.getCluster().createBackup());
+    createBackup.run();
+    return createBackup;
+  }
+
+  private Runnable restoreThenSend() {
+    awaitResult(pipeline.getCluster().createBackup());
+    pipeline.awaitErrorCode(pipeline.getCluster().restoreBackup(""));
+    return () -> pipeline.saveMessages(KEY, "a");
   }
 
   private Runnable initThenSend() {

@@ -28,6 +28,7 @@ import dev.tiller.protocol.wire.MoveTask;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
 import dev.tiller.transport.EventLoop;
 import java.io.UncheckedIOException;
@@ -69,9 +70,12 @@ class LateRequestScenarioTest {
   private static final Set<String> RESERVATIONS =
       parseNames("reserve_deliveries reserve_depth release_depth_id");
 
-  /** They precede a {@link Pipeline}. {@code BootstrapTest} delivers them late. */
+  /**
+   * They precede a {@link Pipeline}. {@code BootstrapTest} and {@code RestoreScenarioTest} deliver
+   * them late.
+   */
   private static final Set<String> BOOTSTRAP_STEPS =
-      parseNames("prepare_bootstrap bootstrap_order");
+      parseNames("prepare_bootstrap bootstrap_order load_backup");
 
   /** No client shows a cut. {@code CutRoundTest} delivers it late. */
   private static final Set<String> CUTS = parseNames("start_cut");
@@ -158,6 +162,8 @@ class LateRequestScenarioTest {
     }
     state.add(pipeline.awaitResult(admin.listTokens()));
     state.add(listMoveTasks(pipeline));
+    state.add(List.copyOf(pipeline.getCluster().getBackups().getFiles().keySet()));
+    state.add(getLastBackupTimeMs(pipeline.listBrokers().get(0)));
     pipeline
         .awaitResult(admin.getProducerAdmin().listProducers(100))
         .forEach(
@@ -188,6 +194,13 @@ class LateRequestScenarioTest {
     return state;
   }
 
+  private static long getLastBackupTimeMs(SimulatedBroker broker) {
+    double ageSeconds = broker.findBroker().getControlAgent().getBackupAgeSeconds();
+    return ageSeconds < 0
+        ? 0
+        : broker.getLoops().get(0).getWallClockMs() - Math.round(1000 * ageSeconds);
+  }
+
   private static List<MoveTask> listMoveTasks(Pipeline pipeline) {
     ControllerRequest.Builder request =
         ControllerRequest.newBuilder().setGetQueue(GetQueue.newBuilder().setName(Pipeline.INPUT));
@@ -198,7 +211,7 @@ class LateRequestScenarioTest {
         .getMoveTasksList();
   }
 
-  private static String getTypeName(RequestBody body) {
+  static String getTypeName(RequestBody body) {
     return body instanceof ProtobufRequest protobuf
         ? getTypeName(protobuf.request())
         : getTypeName(body.getType());

@@ -25,6 +25,7 @@ import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -306,6 +307,38 @@ class RestoreScenarioTest {
     assertThat(source.awaitErrorCode(source.getCluster().restoreBackup("")))
         .isEqualTo(ErrorCode.CONFLICT);
     copy.verifyEffects(Map.of(KEY, "a"));
+  }
+
+  /** The emptied brokers would otherwise form a quorum with the backup's rows. */
+  @ScenarioTest
+  void lateLoadsAndOrdersCreateNoReplicaOnEmptiedBrokers(Pipeline source) {
+    createBackup(source);
+    List<SentRequest> copies = new ArrayList<>();
+    source
+        .getNetwork()
+        .setRequestListener(
+            request -> {
+              if (List.of("load_backup", "bootstrap_order")
+                  .contains(LateRequestScenarioTest.getTypeName(request.body()))) {
+                copies.add(request);
+              }
+            });
+    Pipeline copy = restoreCopy(source, 3);
+    source.getNetwork().setRequestListener(null);
+    copy.saveMessages(KEY, "a");
+    for (SimulatedBroker broker : copy.listBrokers()) {
+      broker.crashProcess(true);
+      broker.getDisk().eraseData();
+      broker.startProcess();
+    }
+
+    for (int repetition = 0; repetition < 2; repetition++) {
+      LateRequestScenarioTest.sendCopies(copy, copies, /* fromBroker= */ true);
+      copy.runForMs(2000);
+    }
+
+    assertThat(copies).isNotEmpty();
+    assertThat(copy.listBrokers()).noneMatch(RestoreScenarioTest::hasJoined);
   }
 
   private static boolean hasJoined(SimulatedBroker broker) {

@@ -54,6 +54,7 @@ final class FramePayloads {
           """
           ping get_routing get_metrics lookup_queue close_session transfer
           agent.init_cluster agent.vouch_for_disk agent.describe_broker agent.internal
+          agent.restore_cluster agent.create_backup
           controller.put_queue controller.get_queue controller.delete_queue controller.internal
           controller.get_cluster_status controller.drain_broker controller.remove_broker
           controller.configure_cluster controller.split_shard controller.move_replica
