@@ -165,6 +165,20 @@ class MessageTtlTest {
   }
 
   @Test
+  void messageWhoseBatchCommitsAfterItsTtlIsRemoved() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.setCommitsPaused(true);
+    producer.send(1, createExpiring("k", "m", 100));
+    cluster.loop.advanceMs(3000);
+    store.setCommitsPaused(false);
+
+    cluster.loop.advanceMs(3000);
+
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getExpiredTotal)).isEqualTo(1);
+  }
+
+  @Test
   void sweepsEndAfterTheLastTtl() {
     sendMessages(createExpiring("a", "a", 100), createExpiring("b", "b", 0));
     cluster.loop.advanceMs(3000);

@@ -57,6 +57,9 @@ public final class MessageSweeper implements ShardComponent {
 
   private boolean queuesLoaded;
 
+  /** Scans see every message that was stored before this tick, because its batch has committed. */
+  private long committedTickMs;
+
   /** Creates an idle sweeper. */
   public MessageSweeper(
       ShardRuntime runtime,
@@ -146,6 +149,7 @@ public final class MessageSweeper implements ShardComponent {
     private final int queueId;
     private final long ttlMs;
     private final long startTickMs = metadata.getTickClockMs();
+    private final long visibleTickMs = committedTickMs;
 
     /** Null once the pass has ended. */
     private @Nullable RowKey cursor;
@@ -266,10 +270,15 @@ public final class MessageSweeper implements ShardComponent {
     /** Ends a queue's sweeps once each message's own TTL had passed before a complete pass. */
     private void forgetExpiredTtls(QueueState queue) {
       QueueRowOrBuilder counts = queue.getCounts();
-      if (counts.getMinMessageTtlMs() != 0
-          && counts.getMaxExpiryTickMs() < startTickMs
-          && !incomplete
-          && !runtime.catalog.isDeleted(queueId)) {
+      if (counts.getMinMessageTtlMs() == 0
+          || counts.getMaxExpiryTickMs() >= startTickMs
+          || incomplete
+          || runtime.catalog.isDeleted(queueId)) {
+        return;
+      }
+      if (counts.getMaxExpiryTickMs() >= visibleTickMs) {
+        runtime.store.afterCommit(() -> committedTickMs = Math.max(committedTickMs, startTickMs));
+      } else {
         keys.getQueues().editCounts(queue).clearMinMessageTtlMs().clearMaxExpiryTickMs();
         runtime.store.requestCommit();
       }
