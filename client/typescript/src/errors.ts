@@ -90,7 +90,7 @@ export function isRetriable(error: TillerError): boolean {
 }
 
 export function isQueueRefusal(error: TillerError): boolean {
-  return hasCode(getRefusal(error), "PERMISSION_DENIED", "QUEUE_NOT_FOUND");
+  return hasCode(getRefusal(error), "PERMISSION_DENIED", "QUEUE_NOT_FOUND", "QUOTA_EXCEEDED");
 }
 
 /** Returns whether one message can have caused this refusal of a whole batch. */

@@ -117,6 +117,13 @@ groups:
         annotations:
           summary: Messages were moved to a dead-letter queue. See `tiller queue list --sort dead_letters`.
 
+      - alert: TillerQuotaRefusesRequests
+        expr: sum by (job) (rate(tiller_quota_refusals_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A quota refuses sends or commits. See `tiller quota list`.
+
       - alert: TillerLeasesExpiring
         expr: >-
           sum by (job) (rate(tiller_leases_expired_total[5m]))

@@ -13,6 +13,7 @@ import dev.tiller.cli.message.SendCommand;
 import dev.tiller.cli.message.StateCommand;
 import dev.tiller.cli.producer.ProducerCommand;
 import dev.tiller.cli.queue.QueueCommand;
+import dev.tiller.cli.quota.QuotaCommand;
 import dev.tiller.cli.security.SecurityCommand;
 import dev.tiller.cli.token.TokenCommand;
 import dev.tiller.cli.topic.TopicCommand;
@@ -47,6 +48,7 @@ public final class Tiller {
           DevCommand.class,
           QueueCommand.class,
           TopicCommand.class,
+          QuotaCommand.class,
           SendCommand.class,
           ReceiveCommand.class,
           LeaseCommand.class,

@@ -19,6 +19,9 @@ public interface AdminClient {
   /** Returns the operations on producer names. */
   ProducerAdmin getProducerAdmin();
 
+  /** Returns the operations on quotas. */
+  QuotaAdmin getQuotaAdmin();
+
   /** Returns the operations on topics and their subscriptions. */
   TopicAdmin getTopicAdmin();
 

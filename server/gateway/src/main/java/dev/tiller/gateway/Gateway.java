@@ -5,6 +5,7 @@ import dev.tiller.gateway.api.ClusterApi;
 import dev.tiller.gateway.api.IdempotentSendApi;
 import dev.tiller.gateway.api.MessageApi;
 import dev.tiller.gateway.api.ProducerApi;
+import dev.tiller.gateway.api.QuotaApi;
 import dev.tiller.gateway.api.RankingApi;
 import dev.tiller.gateway.api.RepairApi;
 import dev.tiller.gateway.api.TopicApi;
@@ -175,6 +176,7 @@ public final class Gateway implements AutoCloseable {
     RankingApi.addRoutes(api);
     RepairApi.addRoutes(api);
     ClusterApi.addRoutes(api);
+    QuotaApi.addRoutes(api);
     extension.accept(api);
     router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));
     router.get("/readyz").handler(createProbeHandler(probes.canServe(), "ready"));

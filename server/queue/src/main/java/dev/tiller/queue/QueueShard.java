@@ -54,6 +54,7 @@ import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.TransferSources;
 import dev.tiller.queue.producer.Producers;
+import dev.tiller.queue.quota.QuotaTracker;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RequestHandlers;
@@ -105,10 +106,11 @@ final class QueueShard implements KeyListener {
     outbox = new Outbox(runtime, metadata);
     sources = new TransferSources(runtime);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
-    growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds);
+    QuotaTracker quotas = new QuotaTracker(runtime);
+    growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds, quotas);
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
-    SendAdmission admission = new SendAdmission(runtime, keys.getQueues(), outbox);
+    SendAdmission admission = new SendAdmission(runtime, keys.getQueues(), outbox, quotas);
     transferReceiver =
         new TransferReceiver(
             runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
@@ -140,18 +142,27 @@ final class QueueShard implements KeyListener {
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds, staleMessages);
     subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
-    QueuePurger purger =
-        new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth, outbox);
-
     components.add(producers.trimmer);
     components.add(producers.admin);
     components.add(admission);
+    components.add(quotas);
     components.add(deadLetterMover);
     components.add(stateSweeps);
     components.add(recordTrimmer);
     components.add(new ExcessDepthMonitor(runtime, keys.getQueues(), admission));
     components.add(new QueueStatistics(runtime, metadata, keys, outbox, subscriptions));
     components.add(new MessageSweeper(runtime, metadata, keys, editor.getTtls(), staleMessages));
+    addAdminComponents(holds, quotas);
+
+    handlers = new RequestHandlers(runtime);
+    registerHandlers();
+    tickTimer = runtime.createTimer(this::onTick);
+  }
+
+  /** Adds the last components. */
+  private void addAdminComponents(HoldTracker holds, QuotaTracker quotas) {
+    QueuePurger purger =
+        new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth, outbox);
     components.add(new MessagePeeker(runtime, keys, holds, outbox));
     components.add(
         new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()));
@@ -165,12 +176,9 @@ final class QueueShard implements KeyListener {
     // The cleaner needs the tables of all other components.
     List<TableDescriptor> tables = new ArrayList<>(Tables.CORE_TABLES);
     components.forEach(component -> tables.addAll(component.getTables()));
+    quotas.addTables(tables);
     components.add(
         new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions, tables));
-
-    handlers = new RequestHandlers(runtime);
-    registerHandlers();
-    tickTimer = runtime.createTimer(this::onTick);
   }
 
   private void registerHandlers() {

@@ -70,6 +70,11 @@ public interface Catalog {
     return Set.of();
   }
 
+  /** Returns the same instance until a quota changes. */
+  default Quotas getQuotas() {
+    return Quotas.NONE;
+  }
+
   /** Returns a number that changes whenever a queue is deleted. */
   long getDeletionCount();
 

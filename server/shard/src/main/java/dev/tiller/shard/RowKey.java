@@ -13,7 +13,7 @@ public record RowKey(int table, long routeKey, ByteString suffix) implements Com
    * The highest table number. The stored format allows 127, but size estimates and snapshots visit
    * every number.
    */
-  public static final int MAX_TABLE = 25;
+  public static final int MAX_TABLE = 26;
 
   /** Returns the lowest key of {@code table} with {@code routeKey}. */
   public static RowKey of(int table, long routeKey) {

@@ -157,6 +157,21 @@ class EverydayCommandsTest {
   }
 
   @Test
+  void setsListsAndDeletesAQuota() throws IOException {
+    assertThat(
+            runJson("quota set customs. --max-bytes 50GiB --max-queues 1")
+                .get("max_bytes")
+                .asLong())
+        .isEqualTo(50L << 30);
+    runJson("queue create customs.import");
+
+    assertThat(runFailing("queue create customs.export")).contains("customs.", "max_queues");
+    assertThat(runCommand("quota list").output()).contains("customs.", "1 of 1");
+    runJson("quota delete customs.");
+    runJson("queue create customs.export");
+  }
+
+  @Test
   void setsCancelsAndDefersTimers() throws IOException {
     JsonNode queue = runJson("queue create bookings --message-ttl 1h --max-deliveries-per-s 50");
     assertThat(queue.get("message_ttl_ms").asLong()).isEqualTo(3_600_000);

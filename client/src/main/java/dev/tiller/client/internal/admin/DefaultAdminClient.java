@@ -15,6 +15,7 @@ import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
+import dev.tiller.client.admin.QuotaAdmin;
 import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
@@ -86,6 +87,11 @@ public final class DefaultAdminClient implements AdminClient {
   @Override
   public ProducerAdmin getProducerAdmin() {
     return producerAdmin;
+  }
+
+  @Override
+  public QuotaAdmin getQuotaAdmin() {
+    return new DefaultQuotaAdmin(this);
   }
 
   @Override

@@ -81,7 +81,7 @@ final class ReadAdmission {
     return switch (request.getBodyCase()) {
       case LIST_QUEUES -> REPORT_BYTES + getListBytes(request.getListQueues().getPageSize());
       case TOPIC -> REPORT_BYTES + getListBytes(request.getTopic().getListTopics().getPageSize());
-      case GET_CLUSTER_STATUS, LIST_TOKENS -> PAGE_BYTES;
+      case GET_CLUSTER_STATUS, LIST_QUOTAS, LIST_TOKENS -> PAGE_BYTES;
       default -> 0;
     };
   }

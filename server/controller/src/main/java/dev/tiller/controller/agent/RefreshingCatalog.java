@@ -3,6 +3,7 @@ package dev.tiller.controller.agent;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.shard.Catalog;
+import dev.tiller.shard.Quotas;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,11 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   @Override
   public long getMinFencingToken() {
     return cache.getMinFencingToken();
+  }
+
+  @Override
+  public Quotas getQuotas() {
+    return cache.getQuotas();
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.shard.Catalog;
+import dev.tiller.shard.Quotas;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,6 +77,7 @@ public final class ClusterMetadata implements Catalog {
   private final NavigableSet<Integer> messageTtlQueueIds = new ConcurrentSkipListSet<>();
   private final AtomicLong deletionCount = new AtomicLong();
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
+  private volatile Quotas quotas = Quotas.NONE;
   private volatile long version;
   private volatile long minFencingToken;
   private volatile boolean hasTopics;
@@ -332,6 +334,17 @@ public final class ClusterMetadata implements Catalog {
     return deletionCount.get();
   }
 
+  @Override
+  public Quotas getQuotas() {
+    return quotas;
+  }
+
+  /** Returns the number of queues and topics whose names start with {@code prefix}. */
+  public int countNames(String prefix) {
+    return queuesByName.subMap(prefix, prefix + Character.MAX_VALUE).size()
+        + topicsByName.subMap(prefix, prefix + Character.MAX_VALUE).size();
+  }
+
   /** Returns the one or two secrets of each token by its name, the older one first. */
   public NavigableMap<String, List<TokenRecord>> getTokens() {
     return Collections.unmodifiableNavigableMap(tokensByName);
@@ -430,6 +443,7 @@ public final class ClusterMetadata implements Catalog {
         secrets.add(token);
         secrets.sort(Comparator.comparingLong(secret -> secret.getEntry().getSecretId()));
       }
+      case QUOTA -> quotas = quotas.withQuota(record.getQuota().getPrefix(), record.getQuota());
       case CLUSTER, BODY_NOT_SET -> {}
     }
   }
@@ -461,6 +475,7 @@ public final class ClusterMetadata implements Catalog {
             (name, secrets) ->
                 secrets.remove(record.getToken()) && secrets.isEmpty() ? null : secrets);
       }
+      case QUOTA -> quotas = quotas.withQuota(record.getQuota().getPrefix(), null);
       case CLUSTER, SHARD, BODY_NOT_SET ->
           throw new IllegalStateException(
               "a " + record.getBodyCase() + " record cannot be deleted");

@@ -27,6 +27,7 @@ public final class RecordKeys {
           case SHARD -> encodeId(record.getShard().getRoute().getShardId());
           case QUEUE -> encodeId(record.getQueue().getQueue().getQueueId());
           case TOKEN -> record.getToken().getSecretHash();
+          case QUOTA -> record.getQuota().getPrefixBytes();
           case BODY_NOT_SET ->
               throw new IllegalStateException(
                   "metadata record "

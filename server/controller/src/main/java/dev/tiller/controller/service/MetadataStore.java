@@ -14,6 +14,7 @@ import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.TokenRecord;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Quota;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
@@ -80,6 +81,10 @@ final class MetadataStore {
         ClusterMetadata.estimateHeapBytes(MetadataRecord.newBuilder().setQueue(updated).build())
             - ClusterMetadata.estimateHeapBytes(
                 MetadataRecord.newBuilder().setQueue(existing).build()));
+  }
+
+  void putQuota(Quota quota) {
+    writeWithinLimit(MetadataRecord.newBuilder().setQuota(quota));
   }
 
   void putToken(TokenRecord token) {

@@ -273,6 +273,7 @@ final class QueueCatalog {
     if (metadata.getCluster().getLastQueueNumber() >= RouteKeys.MAX_QUEUE_NUMBER) {
       throw new RefusalException(FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
     }
+    QuotaRegistry.checkNewName(metadata, request.getName());
     barrier.checkNameReusable(request.getName());
     guard.checkQueueChange(request, ticket);
     guard.recordCreationOrDeletion(request.getName());

@@ -15,6 +15,7 @@ import dev.tiller.protocol.wire.ControllerResponse;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Ticket;
+import dev.tiller.protocol.wire.UsageReport;
 import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -35,6 +36,7 @@ final class RequestDispatcher {
   private final QueueCatalog queues;
   private final TopicCatalog topics;
   private final TokenRegistry tokens;
+  private final QuotaRegistry quotas;
   private final HeartbeatResponder heartbeats;
   private final ClusterAdministration administration;
   private final ClusterReporter reporter;
@@ -59,6 +61,7 @@ final class RequestDispatcher {
     barrier = new MetadataBarrier(store, shards, loop, settings.brokerTimeoutMs());
     guard = new WriteGuard(metadata, new TicketIssuer<>(loop, random));
     tokens = new TokenRegistry(store, barrier, loop);
+    quotas = new QuotaRegistry(store, loop);
     queues = new QueueCatalog(store, barrier, guard, loop, settings);
     topics = new TopicCatalog(store, queues, barrier, guard, loop);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
@@ -76,6 +79,14 @@ final class RequestDispatcher {
       if (request.hasInternal()) {
         dispatchInternalRequest(
             call, RequestChecks.parseInternalRequest(call.getPrincipal(), request.getInternal()));
+        return;
+      }
+      if (request.hasUsageReport()) {
+        // Nothing is stored, so the answer waits for no commit.
+        UsageReport others = quotas.recordUsage(call.getPrincipal(), request.getUsageReport());
+        call.respond(
+            Response.newBuilder()
+                .setController(ControllerResponse.newBuilder().setUsageReport(others)));
         return;
       }
       // The broker admitted the call with its cache, which may be older.
@@ -97,25 +108,32 @@ final class RequestDispatcher {
           || request.hasTransferLeader()) {
         logChange(call.getPrincipal(), request);
       }
-      Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
-      if (request.hasDeleteQueue() || request.hasRevokeToken() || request.hasRevokeTokenSecret()) {
-        confirmVersion(metadata.getLastDeletionVersion(), call, respond);
-      } else if (request.hasUpgradeCluster()) {
-        rows.afterCommit(
-            () ->
-                upgrades.awaitLevel(
-                    call, () -> confirmVersion(metadata.getVersion(), call, respond)));
-      } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
-        // A retry changes nothing, but must wait for the change that its first attempt made.
-        confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
-      } else if (request.hasTopic() && topics.getRequiredVersion(request.getTopic()) != 0) {
-        confirmVersion(topics.getRequiredVersion(request.getTopic()), call, respond);
-      } else {
-        // A broker that misses a new queue or token asks for it.
-        rows.afterCommit(respond);
-      }
+      respondWhenEffective(call, request, response);
     } catch (RefusalException refusal) {
       rows.afterCommit(() -> call.fail(refusal.getFailure()));
+    }
+  }
+
+  private void respondWhenEffective(
+      Call call, ControllerRequest request, ControllerResponse.Builder response) {
+    Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
+    if (request.hasDeleteQueue() || request.hasRevokeToken() || request.hasRevokeTokenSecret()) {
+      confirmVersion(metadata.getLastDeletionVersion(), call, respond);
+    } else if (request.hasPutQuota() || request.hasDeleteQuota()) {
+      confirmVersion(metadata.getVersion(), call, respond);
+    } else if (request.hasUpgradeCluster()) {
+      rows.afterCommit(
+          () ->
+              upgrades.awaitLevel(
+                  call, () -> confirmVersion(metadata.getVersion(), call, respond)));
+    } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
+      // A retry changes nothing, but must wait for the change that its first attempt made.
+      confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
+    } else if (request.hasTopic() && topics.getRequiredVersion(request.getTopic()) != 0) {
+      confirmVersion(topics.getRequiredVersion(request.getTopic()), call, respond);
+    } else {
+      // A broker that misses a new queue or token asks for it.
+      rows.afterCommit(respond);
     }
   }
 
@@ -160,6 +178,7 @@ final class RequestDispatcher {
       case DELETE_QUEUE -> queues.deleteQueue(principal, request.getDeleteQueue(), ticket);
       case TOPIC ->
           response.setTopicPage(topics.executeRequest(principal, request.getTopic(), ticket));
+      case LIST_QUOTAS -> response.setQuotaList(quotas.listQuotas(principal));
       case LIST_QUEUES ->
           response.setQueuePage(queues.listQueues(principal, request.getListQueues()));
       default -> {
@@ -190,6 +209,8 @@ final class RequestDispatcher {
       case REVOKE_TOKEN -> tokens.revokeToken(request.getRevokeToken());
       case ADD_TOKEN_SECRET -> tokens.addSecret(request.getAddTokenSecret());
       case REVOKE_TOKEN_SECRET -> tokens.revokeSecret(request.getRevokeTokenSecret());
+      case PUT_QUOTA -> response.setQuotaList(quotas.putQuota(request.getPutQuota()));
+      case DELETE_QUOTA -> quotas.deleteQuota(request.getDeleteQuota().getPrefix());
       case LIST_TOKENS -> response.setTokenList(tokens.listTokens(request.getListTokens()));
       default -> throw RequestChecks.createUnknownRequestRefusal();
     }

@@ -30,6 +30,8 @@ final class WriteGuard {
       case DRAIN_BROKER ->
           runWrite(ticket, getBrokerObject(request.getDrainBroker().getBrokerId()), write);
       case UPGRADE_CLUSTER -> runWrite(ticket, "feature level", write);
+      case PUT_QUOTA -> runWrite(ticket, "quota " + request.getPutQuota().getPrefix(), write);
+      case DELETE_QUOTA -> runWrite(ticket, "quota " + request.getDeleteQuota().getPrefix(), write);
       case CONFIGURE_CLUSTER -> runWrite(ticket, "cluster", write);
       case MOVE_REPLICA ->
           runWrite(ticket, "shard " + request.getMoveReplica().getShardId(), write);

@@ -1,6 +1,7 @@
 package dev.tiller.gateway.api;
 
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.QuotaInfo;
 import dev.tiller.gateway.http.TextReply;
 import java.util.List;
 import java.util.Map;
@@ -56,10 +57,25 @@ final class QueueExposition {
               "Messages whose TTL passed since the queue was created",
               QueueStats::expiredTotal));
 
+  private record QuotaFamily(String name, String help, Function<QuotaInfo, Number> valueGetter) {}
+
+  private static final List<QuotaFamily> QUOTA_FAMILIES =
+      List.of(
+          new QuotaFamily("tiller_quota_used_bytes", "Bytes under the quota", QuotaInfo::usedBytes),
+          new QuotaFamily("tiller_quota_max_bytes", "Their limit, or 0", QuotaInfo::maxBytes),
+          new QuotaFamily(
+              "tiller_quota_queues", "Queues and topics under the quota", QuotaInfo::queueCount),
+          new QuotaFamily("tiller_quota_max_queues", "Their limit, or 0", QuotaInfo::maxQueues),
+          new QuotaFamily(
+              "tiller_quota_sends_per_second", "Recent rate of sends", QuotaInfo::sendRate),
+          new QuotaFamily(
+              "tiller_quota_max_sends_per_second", "Its limit, or 0", QuotaInfo::maxSendRate));
+
   private QueueExposition() {}
 
   /** A valid queue name has no character that a label must escape. */
-  static TextReply formatQueues(Map<String, QueueStats> statsByName, boolean complete) {
+  static TextReply formatQueues(
+      Map<String, QueueStats> statsByName, boolean complete, List<QuotaInfo> quotas) {
     StringBuilder text = new StringBuilder();
     text.append(
         formatHeader(
@@ -73,6 +89,18 @@ final class QueueExposition {
           (queue, stats) ->
               text.append(
                   name + "{queue=\"" + queue + "\"} " + family.valueGetter().apply(stats) + "\n"));
+    }
+    for (QuotaFamily family : QUOTA_FAMILIES) {
+      text.append(formatHeader(family.name(), family.help()));
+      for (QuotaInfo quota : quotas) {
+        text.append(
+            family.name()
+                + "{prefix=\""
+                + quota.prefix()
+                + "\"} "
+                + family.valueGetter().apply(quota)
+                + "\n");
+      }
     }
     return new TextReply("text/plain; version=0.0.4; charset=utf-8", text.toString());
   }

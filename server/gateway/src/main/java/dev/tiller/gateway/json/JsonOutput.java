@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.QuotaInfo;
 import dev.tiller.client.admin.StoredMessage;
 import dev.tiller.client.admin.StoredState;
 import java.io.IOException;
@@ -80,6 +81,18 @@ public final class JsonOutput {
         .put("idempotency_window_ms", queue.idempotencyWindow().toMillis())
         .put("shard_count", queue.shardCount())
         .put("created_at", queue.createdAt().toString());
+  }
+
+  /** Converts a quota with its usage. */
+  public static ObjectNode toJson(QuotaInfo quota) {
+    return createObject()
+        .put("prefix", quota.prefix())
+        .put("max_bytes", quota.maxBytes())
+        .put("max_queues", quota.maxQueues())
+        .put("max_sends_per_s", quota.maxSendRate())
+        .put("used_bytes", quota.usedBytes())
+        .put("queue_count", quota.queueCount())
+        .put("sends_per_s", Math.round(quota.sendRate()));
   }
 
   /** Converts a leased message. */

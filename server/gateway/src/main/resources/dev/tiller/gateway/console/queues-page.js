@@ -1,6 +1,6 @@
 import { callApi, formatQueuePath } from "./api.js";
-import { createElement, createNote, createToolbar } from "./dom.js";
-import { formatNumber } from "./format.js";
+import { createElement, createNote, createSection, createTable, createToolbar } from "./dom.js";
+import { formatNumber, formatSize } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager } from "./pager.js";
 import { createQueueTable, createRankingAlert } from "./queue-table.js";
@@ -69,7 +69,26 @@ export function createQueuesPage(route) {
   return [
     createElement("h1", {}, "Queues"),
     createElement("section", {}, createToolbar(searchInput, sortSelect), view.element),
+    createQuotasView().element,
   ];
+}
+
+function createQuotasView() {
+  const formatUsage = (usage, limit, format) => (limit ? `${format(usage)} of ${format(limit)}` : format(usage));
+  return new LiveView(
+    async () => {
+      // A controller of the previous release refuses the request.
+      const { quotas } = await callApi("GET", "quotas").catch(() => ({ quotas: [] }));
+      const table = createTable(quotas, "", {
+        Prefix: (quota) => quota.prefix,
+        Bytes: (quota) => formatUsage(quota.used_bytes, quota.max_bytes, formatSize),
+        "Queues and topics": (quota) => formatUsage(quota.queue_count, quota.max_queues, formatNumber),
+        "Sends per second": (quota) => formatUsage(quota.sends_per_s, quota.max_sends_per_s, formatNumber),
+      });
+      return quotas.length > 0 ? [createSection("Quotas", table)] : [];
+    },
+    { intervalMs: REFRESH_INTERVAL_MS },
+  );
 }
 
 async function loadByName(search, after) {

@@ -51,6 +51,7 @@ public final class DelayedMessages {
   private final QueueStepRunner steps;
   private final DelayTimers timers;
   private final TimerRows timerRows;
+  private final GrowthLimiter growth;
 
   /** The queue ID of each delayed message that is not yet committed. */
   private final Multiset<Integer> uncommittedQueueIds = HashMultiset.create();
@@ -62,8 +63,10 @@ public final class DelayedMessages {
       ShardMetadata metadata,
       QueueTable queues,
       TimerRows timerRows,
+      GrowthLimiter growth,
       MessageWriter writer) {
     this.timerRows = timerRows;
+    this.growth = growth;
     this.runtime = runtime;
     this.queues = queues;
     rows = new DelayedRows(runtime.store, metadata, queues);
@@ -161,6 +164,8 @@ public final class DelayedMessages {
     if (oldRow != null && oldRow.hasDueMs()) {
       rows.cancelMessage(
           entry.queue, DelayedRows.getMessageKey(entry.routeKey, entry.wrapKey(), oldRow));
+      growth.recordQuotaUse(
+          Tables.DELAYED_MESSAGE, entry.routeKey, entry.key.length, oldRow.getContentBytes(), -1);
       int queueId = entry.queue.queueId;
       runtime.store.afterCommit(
           () ->
@@ -168,12 +173,16 @@ public final class DelayedMessages {
                   queueId, () -> rows.forgetCancellation(oldRow.getNumber())));
     }
     if (!timer.options().getCancelsTimer()) {
+      int contentBytes = timer.content().bytes().getLength();
+      growth.recordQuotaUse(
+          Tables.DELAYED_MESSAGE, entry.routeKey, entry.key.length, contentBytes, 1);
       RowKey indexKey = addMessage(entry.queue, RecordView.mergeExtras(timer, extras).build());
       timerRows.writeRow(
           rowKey,
           TimerRow.newBuilder()
               .setDueMs(Tables.getLeadingNumber(indexKey))
               .setNumber(DelayedRows.getNumber(indexKey))
+              .setContentBytes(contentBytes)
               .build());
       runtime.metrics.setTimers.increment();
     } else if (oldRow != null) {

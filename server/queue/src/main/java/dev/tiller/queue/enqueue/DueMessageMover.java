@@ -138,7 +138,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
           for (; index < count && (index == 0 || !runtime.store.isBatchFull()); index++) {
             if (!rows.isCancelled(messageKeys.get(index))) {
               rows.deleteMessage(queue, messageKeys.get(index));
-              writer.storeRecord(records.get(index));
+              writer.storeDueRecord(records.get(index));
             }
           }
           if (index < count) {

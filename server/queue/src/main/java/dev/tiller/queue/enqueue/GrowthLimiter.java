@@ -5,6 +5,7 @@ import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -12,6 +13,8 @@ import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.quota.QuotaTracker;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowStore;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Limits the net growth of each queue while a replica's disk reserve is low. Stored messages and
  * states count against their queue's allowance, and commits return it. A pipeline therefore drains
  * at the rate of its last stage, while one that amplifies stops. The limit applies before a commit
- * is decided; what has been decided can only be deferred. See {@code journal/full-disk.md}.
+ * is decided; what has been decided can only be deferred. The same sizes count towards quotas. See
+ * {@code journal/full-disk.md}.
  */
 public final class GrowthLimiter {
   private static final long QUEUE_ALLOWANCE_BYTES = 64 << 10;
@@ -53,6 +57,7 @@ public final class GrowthLimiter {
   private final Outbox outbox;
   private final HoldTracker holds;
   private final HeldGrowth heldGrowth;
+  private final QuotaTracker quotas;
   private final Int2LongMap growthBytesByQueue = new Int2LongOpenHashMap(0);
 
   /** Counts each queue up to its allowance, so that one large commit blocks only its queues. */
@@ -73,7 +78,9 @@ public final class GrowthLimiter {
   private long outboxCreditBytes;
 
   /** Creates a limiter for which no queue has grown. */
-  public GrowthLimiter(RowStore store, KeyRange range, Outbox outbox, HoldTracker holds) {
+  public GrowthLimiter(
+      RowStore store, KeyRange range, Outbox outbox, HoldTracker holds, QuotaTracker quotas) {
+    this.quotas = quotas;
     this.store = store;
     this.range = range;
     this.outbox = outbox;
@@ -124,6 +131,49 @@ public final class GrowthLimiter {
     return isOutOfSpace(entry.routeKey) && computeGrowthBytes(entry, lease, commit) > 0;
   }
 
+  /**
+   * Returns the refusal if {@code commit} would add bytes under a quota that has reached its limit,
+   * or null. A topic's copies are never refused for their own queues' quotas.
+   *
+   * @param commit with its outputs for topics, not their copies
+   */
+  public @Nullable Failure checkQuotas(KeyEntry entry, Lease lease, CommitView commit) {
+    if (!quotas.hasQuotas()) {
+      return null;
+    }
+    String ownPrefix = quotas.findPrefix(entry.queue.queueId);
+    long ownGrowthBytes = computeGrowthBytes(entry, lease, commit);
+    if (lease.messageBytes == null) {
+      // The sizes that an earlier leader granted are unknown, so their upper bounds apply.
+      ownGrowthBytes -=
+          (long) commit.messageCount()
+              * measureMessage(entry.key.length, entry.getMaxMessageBytes());
+      ownGrowthBytes -=
+          commit.state() == null ? 0 : measureRow(entry.key.length, entry.queue.getMaxStateBytes());
+    }
+    for (MessageView output : commit.outputs()) {
+      int queueId = RouteKeys.getQueueId(output.routeKey());
+      if (ownPrefix == null || !ownPrefix.equals(quotas.findPrefix(queueId))) {
+        Failure failure = quotas.checkGrowth(queueId);
+        if (failure != null) {
+          return failure;
+        }
+      } else if (!output.options().getCancelsTimer()) {
+        ownGrowthBytes += measureMessage(output.key().getLength(), output.content());
+      }
+    }
+    return ownGrowthBytes > 0 ? quotas.checkGrowth(entry.queue.queueId) : null;
+  }
+
+  /**
+   * Counts a message that enters {@code table}, or leaves it if {@code sign} is -1, for its quota.
+   */
+  void recordQuotaUse(int table, long routeKey, int keyBytes, int contentBytes, int sign) {
+    if (quotas.hasQuotas()) {
+      quotas.recordChange(table, routeKey, (long) sign * measureMessage(keyBytes, contentBytes));
+    }
+  }
+
   /** Returns whether records for a queue that is out of space must wait in their outbox. */
   boolean isDeferringRecords() {
     return store.getDiskReserve() == DiskReserve.EXHAUSTED;
@@ -150,19 +200,26 @@ public final class GrowthLimiter {
   /** Restores the allowance of a queue whose messages are being deleted. */
   public void recordPurge(int queueId) {
     addGrowth(queueId, -growthBytesByQueue.get(queueId));
+    quotas.recordUnmeasuredDeletion(queueId);
   }
 
   /** Returns the allowance of messages that leave their key without a commit. */
   public void recordRemoval(KeyEntry entry, List<StoredMessage> messages) {
     for (StoredMessage message : messages) {
       addGrowth(entry.queue.queueId, -measureMessage(entry.key.length, message.content()));
+      recordQuotaUse(
+          Tables.MESSAGE,
+          entry.routeKey,
+          entry.key.length,
+          message.content().bytes().getLength(),
+          -1);
     }
   }
 
   /** Notes what the commits of a new lease will free. Any other lease counts as freeing nothing. */
   public void recordGrant(
       KeyEntry entry, Lease lease, List<StoredMessage> messages, @Nullable SharedBuffer state) {
-    if (store.isDiskFull()) {
+    if (store.isDiskFull() || quotas.findPrefix(entry.queue.queueId) != null) {
       lease.messageBytes =
           messages.stream()
               .mapToInt(message -> measureMessage(entry.key.length, message.content()))
@@ -177,7 +234,14 @@ public final class GrowthLimiter {
       addGrowth(entry.queue.queueId, computeGrowthBytes(entry, lease, commit));
     }
     if (lease.messageBytes != null) {
-      lease.stateBytes = measureNewState(entry, lease, commit);
+      int newStateBytes = measureNewState(entry, lease, commit);
+      int stateGrowthBytes = newStateBytes - lease.stateBytes;
+      quotas.recordChange(Tables.STATE, entry.routeKey, stateGrowthBytes);
+      quotas.recordChange(
+          Tables.MESSAGE,
+          entry.routeKey,
+          computeGrowthBytes(entry, lease, commit) - stateGrowthBytes);
+      lease.stateBytes = newStateBytes;
     }
   }
 
@@ -256,8 +320,12 @@ public final class GrowthLimiter {
 
   /** Includes the row of the message's key. */
   private static int measureMessage(int keyBytes, MessageContent content) {
-    int contentBytes = content.bytes().getLength() - MessageContent.PREFIX_BYTES;
-    return measureRow(keyBytes, contentBytes) + measureRow(keyBytes, 0);
+    return measureMessage(keyBytes, content.bytes().getLength());
+  }
+
+  private static int measureMessage(int keyBytes, int contentBytes) {
+    return measureRow(keyBytes, contentBytes - MessageContent.PREFIX_BYTES)
+        + measureRow(keyBytes, 0);
   }
 
   private static int measureRow(int keyBytes, int contentBytes) {

@@ -14,6 +14,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
@@ -44,7 +45,8 @@ public final class MessageWriter {
     this.editor = editor;
     this.outbox = outbox;
     delayedMessages =
-        new DelayedMessages(runtime, metadata, keys.getQueues(), editor.getTimerRows(), this);
+        new DelayedMessages(
+            runtime, metadata, keys.getQueues(), editor.getTimerRows(), growth, this);
   }
 
   /** Starts to store delayed messages as they become due, and to convert rows of data format 1. */
@@ -157,6 +159,7 @@ public final class MessageWriter {
     }
     KeyEntry entry = acquireKey(message.routeKey(), message.key());
     checkState(entry.isLoaded(), "the message's key is neither known nor pinned");
+    recordQuotaUse(message.delayMs() > 0 ? Tables.DELAYED_MESSAGE : Tables.MESSAGE, message, 1);
     if (extras != null && extras.getDelayedNumber() != 0) {
       delayedMessages.addLegacyMessage(
           entry.queue, RecordView.mergeExtras(message, extras).build());
@@ -187,6 +190,13 @@ public final class MessageWriter {
     }
   }
 
+  /** Stores a delayed message whose row has been deleted because it is due. */
+  void storeDueRecord(TransferRecord record) {
+    MessageView message = MessageView.copyOf(record.getMessage());
+    recordQuotaUse(Tables.DELAYED_MESSAGE, message, -1);
+    storeMessage(message, RecordView.selectExtras(record));
+  }
+
   void storeRecord(TransferRecord record) {
     storeMessage(MessageView.copyOf(record.getMessage()), RecordView.selectExtras(record));
   }
@@ -199,6 +209,15 @@ public final class MessageWriter {
     }
     TransferRecord.Builder held = extras == null ? TransferRecord.newBuilder() : extras.toBuilder();
     return held.setHold(outbox.createNextHold()).build();
+  }
+
+  private void recordQuotaUse(int table, MessageView message, int sign) {
+    growth.recordQuotaUse(
+        table,
+        message.routeKey(),
+        message.key().getLength(),
+        message.content().bytes().getLength(),
+        sign);
   }
 
   private void addOutboxGroup(@Nullable RowKey owner, boolean atomic) {

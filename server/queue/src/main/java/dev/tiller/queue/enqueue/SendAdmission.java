@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.quota.QuotaTracker;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -35,17 +36,24 @@ public final class SendAdmission implements ShardComponent {
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final Outbox outbox;
+  private final QuotaTracker quotas;
   private final ReservedDepths reservedDepths;
 
   /** For the shard's first and last queue, if they have a limit and span shards. */
   private final Map<QueueState, RemoteDepths> remoteDepthsByQueue = new HashMap<>();
 
   /** Creates an instance. */
-  public SendAdmission(ShardRuntime runtime, QueueTable queues, Outbox outbox) {
+  public SendAdmission(
+      ShardRuntime runtime, QueueTable queues, Outbox outbox, QuotaTracker quotas) {
+    this.quotas = quotas;
     this.runtime = runtime;
     this.queues = queues;
     this.outbox = outbox;
     reservedDepths = new ReservedDepths(runtime.loop);
+  }
+
+  public QuotaTracker getQuotas() {
+    return quotas;
   }
 
   /** Returns the refusal of a send to {@code routeKey}, or null if it is accepted now. */

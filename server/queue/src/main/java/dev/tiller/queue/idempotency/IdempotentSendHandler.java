@@ -196,13 +196,19 @@ public final class IdempotentSendHandler {
         failure = expansion.checkSize();
       }
       if (failure == null) {
+        failure = admission.getQuotas().checkSend(queueId);
+      }
+      if (failure == null) {
         failure = checkAdmission(index);
       }
       if (failure != null) {
         return IdempotentResult.newBuilder().setFailure(failure);
       }
+      admission.getQuotas().recordSend(queueId);
       if (record != null) {
         trimmer.onRecordReplaced(entry.rowKey);
+      } else {
+        admission.getQuotas().recordRow(entry.rowKey);
       }
       long previousTimeMs = record == null ? 0 : record.getTimeMs();
       records.writeRecord(

@@ -171,6 +171,13 @@ public final class CommitHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
+    failure = growth.checkQuotas(entry, lease, commit);
+    lease.refusedByQuota = failure != null;
+    if (failure != null) {
+      leases.recordRefusedCommit(entry);
+      runtime.failAfterCommit(call, failure);
+      return;
+    }
     if (expansion != null) {
       commit = commit.withOutputs(expansion.listOutputs());
     }

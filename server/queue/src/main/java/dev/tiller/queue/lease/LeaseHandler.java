@@ -28,6 +28,8 @@ public final class LeaseHandler {
           FailureCode.OUTCOME_UNKNOWN,
           "an earlier commit of the key is undecided until the shard of its outputs answers");
 
+  private static final long QUOTA_DEFERRAL_MS = 2000;
+
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final LeaseTable leases;
@@ -134,6 +136,10 @@ public final class LeaseHandler {
       leases.revokeLease(entry);
     } else if (nack.getAction() == Nack.Action.DEFER) {
       leases.deferMessage(entry, Integer.toUnsignedLong(nack.getDelayMs()));
+    } else if (nack.getAction() == Nack.Action.RETRY && lease.refusedByQuota) {
+      // Workers nack a refused commit, and another team's full quota must not park their keys.
+      leases.deferMessage(
+          entry, nack.hasDelayMs() ? Integer.toUnsignedLong(nack.getDelayMs()) : QUOTA_DEFERRAL_MS);
     } else {
       String error = nack.getError();
       leases.failAttempt(

@@ -26,11 +26,17 @@ public final class Lease {
   /** Lets a commit delete body rows without a read. Null if the key has none. */
   long @Nullable [] bodyNumbers;
 
-  /** The stored size of each message. Null unless this leader granted it on a full disk. */
+  /**
+   * The stored size of each message. Null unless this leader granted it on a full disk or under a
+   * quota.
+   */
   public int @Nullable [] messageBytes;
 
   /** The stored size of the key's state. 0 if {@link #messageBytes} is null. */
   public int stateBytes;
+
+  /** A quota has refused the last commit. It is not stored. */
+  public boolean refusedByQuota;
 
   /** A commit is prepared and undecided, so nothing may end the lease. */
   public boolean prepared;

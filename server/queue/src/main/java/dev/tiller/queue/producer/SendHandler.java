@@ -241,6 +241,10 @@ public final class SendHandler {
             FailureCode.QUEUE_NOT_FOUND,
             "the queue of sequence " + (send.firstSequence() + index) + " does not exist");
       }
+      Failure quotaRefusal = admission.getQuotas().checkSend(getQueueId(send, index));
+      if (quotaRefusal != null) {
+        return quotaRefusal;
+      }
       long routeKey = send.messages().get(index).routeKey();
       Failure refusal =
           expansion != null && expansion.isTopic(index)
@@ -251,6 +255,9 @@ public final class SendHandler {
         runtime.metrics.overloadedSends.increment();
         return refusal;
       }
+    }
+    for (int index = firstIndex; index < send.messages().size(); index++) {
+      admission.getQuotas().recordSend(getQueueId(send, index));
     }
     return null;
   }

@@ -22,6 +22,7 @@ public final class QueueMetrics {
   public final Counter deadLetteredMessages;
   public final Counter expiredMessages;
   public final Counter deferredMessages;
+  public final Counter quotaRefusals;
   public final Counter setTimers;
   public final Counter cancelledTimers;
   public final Counter redeliveries;
@@ -67,6 +68,7 @@ public final class QueueMetrics {
     deadLetteredMessages = registry.counter("tiller.messages.dead.lettered");
     expiredMessages = registry.counter("tiller.messages.expired");
     deferredMessages = registry.counter("tiller.messages.deferred");
+    quotaRefusals = registry.counter("tiller.quota.refusals");
     setTimers = registry.counter("tiller.timers.set");
     cancelledTimers = registry.counter("tiller.timers.cancelled");
     redeliveries = registry.counter("tiller.redeliveries");

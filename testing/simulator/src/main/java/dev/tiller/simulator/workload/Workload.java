@@ -79,6 +79,7 @@ public final class Workload {
     startSometimes(() -> new IdempotentActor(traffic, List.of(client, createOperatorClient())));
     startSometimes(() -> new TopicActor(traffic, createOperatorClient(), client.getAdminClient()));
     startSometimes(() -> new TimerActor(cluster, traffic));
+    startSometimes(() -> new QuotaActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new DeliveryRateActor(traffic, createOperatorClient()));
     if (scheduler.drawChance(0.25)) {

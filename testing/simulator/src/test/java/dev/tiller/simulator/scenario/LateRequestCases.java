@@ -17,6 +17,7 @@ import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QuotaLimits;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.proxy.ProtocolCalls;
 import dev.tiller.protocol.RouteKeys;
@@ -98,6 +99,8 @@ final class LateRequestCases {
         new Case("create_token", "a revocation", LateRequestCases::createThenRevoke),
         new Case("add_token_secret", "a cancellation", LateRequestCases::rotateThenCancel),
         new Case("revoke_token_secret", "another rotation", LateRequestCases::finishThenRotate),
+        new Case("put_quota", "a deletion", LateRequestCases::setThenDeleteQuota),
+        new Case("delete_quota", "a creation", LateRequestCases::deleteThenSetQuota),
         new Case("revoke_token", "a creation", LateRequestCases::revokeThenCreate),
         new Case("configure_cluster", "the opposite", LateRequestCases::configureTwice),
         new Case("upgrade_cluster", "a configuration", LateRequestCases::upgradeThenConfigure),
@@ -301,6 +304,16 @@ final class LateRequestCases {
     rotateThenCancel();
     awaitResult(admin.finishTokenRotation(NAME));
     return () -> awaitResult(admin.rotateToken(NAME));
+  }
+
+  private Runnable setThenDeleteQuota() {
+    awaitResult(admin.getQuotaAdmin().setQuota(NAME, new QuotaLimits(1L, 1, 1)));
+    return () -> awaitResult(admin.getQuotaAdmin().deleteQuota(NAME));
+  }
+
+  private Runnable deleteThenSetQuota() {
+    setThenDeleteQuota().run();
+    return this::setThenDeleteQuota;
   }
 
   private Runnable configureTwice() {

@@ -62,13 +62,13 @@ class LateRequestScenarioTest {
           read_state ping get_routing lookup_queue get_metrics watch_leader get_queue_stats
           peek_messages list_keys describe_key list_producers describe_producer list_states
           rank_queues list_workers get_queue list_queues get_cluster_status list_tokens get_token
-          describe_broker fetch_metadata list_replicas await_completion check_queue_id await_outbox
+          list_quotas describe_broker fetch_metadata list_replicas await_completion check_queue_id await_outbox
           check_migration_key check_isolation_claim get_incarnation query_depth_key
           """);
 
   /** They change nothing that is stored. {@code ForwardedDepthTest} has the expiry of depths. */
   private static final Set<String> RESERVATIONS =
-      parseNames("reserve_deliveries reserve_depth release_depth_id");
+      parseNames("usage_report reserve_deliveries reserve_depth release_depth_id");
 
   /**
    * They precede a {@link Pipeline}. {@code BootstrapTest} and {@code RestoreScenarioTest} deliver
@@ -161,6 +161,7 @@ class LateRequestScenarioTest {
       state.add(List.of(shard.endKey(), new TreeSet<>(shard.replicaIds()), shard.leaderId()));
     }
     state.add(pipeline.awaitResult(admin.listTokens()));
+    state.add(pipeline.awaitResult(admin.getQuotaAdmin().listQuotas()));
     state.add(listMoveTasks(pipeline));
     state.add(List.copyOf(pipeline.getCluster().getBackups().getFiles().keySet()));
     state.add(getLastBackupTimeMs(pipeline.listBrokers().get(0)));

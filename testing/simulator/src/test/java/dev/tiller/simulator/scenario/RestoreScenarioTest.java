@@ -21,6 +21,7 @@ import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QuotaLimits;
 import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.simulator.cluster.SimulatedBroker;
@@ -107,7 +108,9 @@ class RestoreScenarioTest {
   }
 
   @ScenarioTest
-  void timersAndTtlsContinue(Pipeline source) {
+  void timersTtlsAndQuotasContinue(Pipeline source) {
+    source.awaitResult(
+        source.getAdmin().getQuotaAdmin().setQuota(INPUT, new QuotaLimits(null, 1, null)));
     source.saveMessages(KEY, "a");
     List<TimerChange> timers =
         List.of(
@@ -133,6 +136,8 @@ class RestoreScenarioTest {
     copy.runForMs(40_000);
 
     assertThat(copy.getStats(INPUT).expiredTotal()).isEqualTo(1);
+    assertThat(copy.awaitResult(copy.getAdmin().getQuotaAdmin().listQuotas()).get(0).usedBytes())
+        .isPositive();
     assertThat(receiveMessage(copy).timerName()).isEqualTo("kept");
   }
 

@@ -29,6 +29,9 @@ final class HttpPayloads {
       GET /openapi.json
       GET /v1/cluster?all_shards=true
       GET /v1/cluster/metrics
+      GET /v1/quotas
+      PUT /v1/quotas/{prefix}
+      DELETE /v1/quotas/{prefix}
       PUT /v1/queues/{queue}
       GET /v1/queues/{queue}
       GET /v1/queue-ranking?sort=age&limit=1000
@@ -68,6 +71,7 @@ final class HttpPayloads {
       TillerClient client, FloodData data, LocalBroker broker) {
     HttpPayloads builder = new HttpPayloads(broker);
     builder.parameters.put("lease", data.createLease());
+    builder.parameters.put("prefix", "unused");
     SMALL_ROUTES.forEach(route -> builder.addRequest(route, ""));
     builder.addWrites(client, data);
     builder.addReads();
