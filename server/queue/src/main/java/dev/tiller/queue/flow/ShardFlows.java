@@ -127,6 +127,9 @@ public final class ShardFlows {
   /** Ensures that no waiter runs any more. */
   public void close() {
     visitFlows(TokenBucket::close);
+    // Until the next round, the scheduler keeps each charged bucket, and with it the stopped
+    // leader.
+    scheduler.scheduleRound();
   }
 
   private void visitFlows(Consumer<TokenBucket> visitor) {
