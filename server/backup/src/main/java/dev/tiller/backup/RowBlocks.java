@@ -22,7 +22,9 @@ final class RowBlocks {
   /** Only a block with a single row is larger. Below the size of a humongous object in G1. */
   static final int TARGET_BLOCK_BYTES = 256 << 10;
 
-  static final int MAX_BLOCK_BYTES = 256 << 20;
+  /** Twice the largest request. A damaged size must not exhaust the heap. */
+  static final int MAX_BLOCK_BYTES = 32 << 20;
+
   static final int MAX_SUFFIX_BYTES = 0xffff;
 
   private RowBlocks() {}

@@ -15,6 +15,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** Stores backups under a prefix of a bucket. The client retries requests that fail transiently. */
@@ -42,7 +43,15 @@ final class S3Location implements BackupLocation {
 
   @Override
   public InputStream openFile(String path) throws IOException {
-    return callServer(() -> client.getObject(request -> request.bucket(bucket).key(prefix + path)));
+    return new ResumingStream(
+        offset -> {
+          GetObjectRequest.Builder request =
+              GetObjectRequest.builder().bucket(bucket).key(prefix + path);
+          if (offset > 0) {
+            request.range("bytes=" + offset + "-");
+          }
+          return callServer(() -> client.getObject(request.build()));
+        });
   }
 
   @Override
