@@ -105,7 +105,7 @@ final class CatalogRepair {
   private void addQueueIfUnknown(ShardLayout layout, long routeKey) {
     int queueId = RouteKeys.getQueueId(routeKey);
     // An earlier release has stored outputs with negative route keys.
-    if (routeKey < 0 || metadata.findQueue(queueId) != null || metadata.isDeleted(queueId)) {
+    if (routeKey < 0 || metadata.findDestination(queueId) != null || metadata.isDeleted(queueId)) {
       return;
     }
     layout.reportLag(layout.getController(), "lacks a queue that a shard knows");

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.RecordKeys;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Topics;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -89,6 +90,24 @@ class CatalogRepairTest extends RecoveryFixture {
     recoverCluster();
 
     assertThat(getRecoveredMetadata().getQueues()).containsOnlyKeys("middle", "right");
+    assertThat(report.isExact()).isTrue();
+  }
+
+  @Test
+  void topicWithRowsIsNotAnUnknownQueue() throws IOException {
+    String catalogName = Topics.toCatalogName("events");
+    MetadataRecord.Builder topic = createQueue(LATER_QUEUE_ID, catalogName);
+    topic.getQueueBuilder().getQueueBuilder().getTopicBuilder();
+    addRecord(topic);
+    putRow(
+        1,
+        RowKey.of(Tables.QUEUE, RouteKeys.getQueueStart(LATER_QUEUE_ID)),
+        QueueRow.getDefaultInstance());
+
+    recoverCluster();
+
+    assertThat(getRecoveredMetadata().getTopics()).containsOnlyKeys(catalogName);
+    assertThat(report.createdQueues()).isEmpty();
     assertThat(report.isExact()).isTrue();
   }
 
