@@ -2,6 +2,9 @@ package dev.tiller.sqs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tiller.client.proxy.IdempotentMessage.Namespace;
+import java.util.Arrays;
+import java.util.Base64;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Message;
@@ -9,7 +12,6 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.IdempotentMessage;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.protocol.Limits;
-import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.SqsSettings;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,13 +21,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One valid message of a send.
- *
- * @param digests the fields of the reply that do not depend on the result
- * @param deduplicationId null in a standard queue
+ * One message of a send. It is parsed and hashed on an HTTP thread, before the queue's settings are
+ * known, because all clients of a gateway share the one thread that gets those.
  */
-record SendEntry(
-    Message message, long sizeBytes, ObjectNode digests, @Nullable String deduplicationId) {
+final class SendEntry {
   static final String TRACE_HEADER = MessageAttributes.RESERVED_PREFIX + "TraceHeader";
   static final String DEDUPLICATION_HEADER = MessageAttributes.RESERVED_PREFIX + "DeduplicationId";
   static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(5);
@@ -34,28 +33,86 @@ record SendEntry(
   static final Duration INVOCATION_WINDOW = Duration.ofMinutes(15);
 
   private static final String TRACE_ATTRIBUTE = "AWSTraceHeader";
+  private static final int INVOCATION_HASH_BYTES = 15;
   private static final Pattern ID = Pattern.compile("[!-~]{1,128}");
 
-  /** Parses a message for {@code queue}, or throws its refusal. */
-  static SendEntry parseEntry(Parameters fields, QueueDescriptor queue) {
-    SqsSettings settings = queue.getSettings().getSqs();
+  private final Message message;
+  private final long sizeBytes;
+  private final boolean isFifo;
+  private final boolean needsContentDeduplication;
+  private final @Nullable Integer delayS;
+  private final String idempotencyKey;
+
+  /** The fields of the reply that do not depend on the result. */
+  private final ObjectNode digests = JsonOutput.createObject();
+
+  /** Throws the refusal of invalid {@code fields}. All attempts have one {@code entryIdentity}. */
+  SendEntry(Parameters fields, String queue, String entryIdentity) {
     byte[] body = fields.findUtf8("MessageBody");
     if (body == null || body.length == 0) {
       throw Parameters.createMissing("MessageBody");
     }
     MessageText.checkCharacters("MessageBody", body);
+    digests.put("MD5OfMessageBody", MessageText.computeHexDigest("MD5", body));
+    Map<String, String> headers = new LinkedHashMap<>();
+    sizeBytes = body.length + parseAttributes(fields, headers, digests);
+    String groupId = findId(fields, "MessageGroupId");
+    String deduplicationId = findId(fields, "MessageDeduplicationId");
+    delayS = fields.findInteger("DelaySeconds", 0, Limits.MAX_SQS_DELAY_S);
+    isFifo = QueueNames.isFifo(queue);
+    needsContentDeduplication = isFifo && deduplicationId == null;
+    if (isFifo) {
+      checkFifoFields(groupId, delayS);
+      idempotencyKey =
+          deduplicationId != null ? deduplicationId : MessageText.computeHexDigest("SHA-256", body);
+      headers.put(DEDUPLICATION_HEADER, idempotencyKey);
+    } else if (deduplicationId == null) {
+      idempotencyKey = hashInvocation(entryIdentity, digests);
+    } else {
+      throw SqsError.INVALID_PARAMETER_VALUE.createException(
+          "only a FIFO queue takes a MessageDeduplicationId");
+    }
+    checkHeaderSize(headers);
+    message = Message.of(queue, groupId, body).withHeaders(headers);
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the message with the record that stores it once, or throws the queue's refusal. */
+  IdempotentMessage applySettings(SqsSettings settings, Instant date) {
+    int maxBytes = QueueAttributes.getMaxMessageBytes(settings);
+    if (sizeBytes > maxBytes) {
+      throw SqsError.INVALID_PARAMETER_VALUE.createException(
+          "the message has %d bytes but the queue's MaximumMessageSize is %d", sizeBytes, maxBytes);
+    }
+    if (needsContentDeduplication && !settings.getContentBasedDeduplication()) {
+      throw SqsError.INVALID_PARAMETER_VALUE.createException(
+          "a FIFO queue without ContentBasedDeduplication needs a MessageDeduplicationId");
+    }
+    return new IdempotentMessage(
+        message.withDelay(
+            Duration.ofSeconds(delayS == null || isFifo ? settings.getDelayS() : delayS)),
+        idempotencyKey,
+        date,
+        isFifo ? Namespace.SQS_DEDUPLICATION : Namespace.SQS_INVOCATION,
+        isFifo ? DEDUPLICATION_WINDOW : INVOCATION_WINDOW);
+  }
+
+  /** Call it once. */
+  ObjectNode formatResult(IdempotentReceipt receipt) {
+    ObjectNode result = digests.put("MessageId", MessageText.formatMessageId(receipt.messageId()));
+    return isFifo
+        ? result.put("SequenceNumber", MessageText.getSequenceNumber(receipt.messageId()))
+        : result;
+  }
+
+  /** Adds the headers and digests of the attributes, and returns the size that SQS counts. */
+  private static long parseAttributes(
+      Parameters fields, Map<String, String> headers, ObjectNode digests) {
     MessageAttributes attributes =
         MessageAttributes.parseAttributes(fields.getObject("MessageAttributes"));
-    long sizeBytes = body.length + attributes.countBytes();
-    if (sizeBytes > QueueAttributes.getMaxMessageBytes(settings)) {
-      throw SqsError.INVALID_PARAMETER_VALUE.createException(
-          "the message has %d bytes but the queue's MaximumMessageSize is %d",
-          sizeBytes, QueueAttributes.getMaxMessageBytes(settings));
-    }
-    ObjectNode digests =
-        JsonOutput.createObject()
-            .put("MD5OfMessageBody", MessageText.computeHexDigest("MD5", body));
-    Map<String, String> headers = new LinkedHashMap<>();
     if (!attributes.isEmpty()) {
       attributes.addHeaders(headers);
       digests.put("MD5OfMessageAttributes", attributes.computeMd5());
@@ -67,57 +124,15 @@ record SendEntry(
       headers.put(TRACE_HEADER, system.getString(TRACE_ATTRIBUTE));
       digests.put("MD5OfMessageSystemAttributes", system.computeMd5());
     }
-    String groupId = findId(fields, "MessageGroupId");
-    String deduplicationId = findId(fields, "MessageDeduplicationId");
-    Integer delayS = fields.findInteger("DelaySeconds", 0, Limits.MAX_SQS_DELAY_S);
-    if (QueueNames.isFifo(queue.getName())) {
-      checkFifoFields(groupId, delayS);
-      deduplicationId = deduplicationId != null ? deduplicationId : deriveId(body, settings);
-      headers.put(DEDUPLICATION_HEADER, deduplicationId);
-      delayS = null;
-    } else if (deduplicationId != null) {
-      throw SqsError.INVALID_PARAMETER_VALUE.createException(
-          "only a FIFO queue takes a MessageDeduplicationId");
-    }
-    Message message =
-        Message.of(queue.getName(), groupId, body)
-            .withHeaders(headers)
-            .withDelay(Duration.ofSeconds(delayS == null ? settings.getDelayS() : delayS));
-    checkHeaderSize(message);
-    return new SendEntry(message, sizeBytes, digests, deduplicationId);
+    return attributes.countBytes();
   }
 
-  /**
-   * Returns the message with the record that stores it once. {@code attemptId} is the same in each
-   * attempt to send this entry.
-   */
-  IdempotentMessage addIdempotency(String attemptId, Instant date) {
-    if (deduplicationId != null) {
-      return new IdempotentMessage(
-          message,
-          deduplicationId,
-          date,
-          IdempotentMessage.Namespace.SQS_DEDUPLICATION,
-          DEDUPLICATION_WINDOW);
-    }
-    // With the digests, a caller that reuses an invocation ID for other content loses nothing.
-    StringBuilder identity = new StringBuilder(attemptId);
+  /** With the digests, a caller that reuses an invocation ID for other content loses nothing. */
+  private static String hashInvocation(String entryIdentity, ObjectNode digests) {
+    StringBuilder identity = new StringBuilder(entryIdentity);
     digests.forEach(digest -> identity.append(' ').append(digest.textValue()));
-    return new IdempotentMessage(
-        message,
-        MessageText.computeHexDigest("SHA-256", identity.toString().getBytes(UTF_8))
-            .substring(0, 32),
-        date,
-        IdempotentMessage.Namespace.SQS_INVOCATION,
-        INVOCATION_WINDOW);
-  }
-
-  ObjectNode formatResult(IdempotentReceipt receipt) {
-    ObjectNode result =
-        digests.deepCopy().put("MessageId", MessageText.formatMessageId(receipt.messageId()));
-    return deduplicationId == null
-        ? result
-        : result.put("SequenceNumber", MessageText.getSequenceNumber(receipt.messageId()));
+    byte[] hash = MessageText.createDigest("SHA-256").digest(identity.toString().getBytes(UTF_8));
+    return Base64.getEncoder().encodeToString(Arrays.copyOf(hash, INVOCATION_HASH_BYTES));
   }
 
   private static void checkFifoFields(@Nullable String groupId, @Nullable Integer delayS) {
@@ -130,18 +145,13 @@ record SendEntry(
     }
   }
 
-  private static String deriveId(byte[] body, SqsSettings settings) {
-    if (!settings.getContentBasedDeduplication()) {
-      throw SqsError.INVALID_PARAMETER_VALUE.createException(
-          "a FIFO queue without ContentBasedDeduplication needs a MessageDeduplicationId");
-    }
-    return MessageText.computeHexDigest("SHA-256", body);
-  }
-
   /** Otherwise the refusal of this entry would also fail the others of its group. */
-  private static void checkHeaderSize(Message message) {
+  private static void checkHeaderSize(Map<String, String> headers) {
+    if (headers.isEmpty()) {
+      return;
+    }
     try {
-      Message.of(message.queue(), null, new byte[0]).withHeaders(message.headers()).checkLimits();
+      Message.of("queue", null, new byte[0]).withHeaders(headers).checkLimits();
     } catch (TillerException refusal) {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
           "the message attributes are too large: %s", refusal.getDetail());
