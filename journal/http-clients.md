@@ -30,3 +30,26 @@ and 216 requests. The three changes of the last row were not timed separately.
 Large messages reach about half of Java's rate. They pay for Base64 and JSON at both ends, and a producer or worker has one send or
 receive of about 4 MiB in flight. The receive's 200 ms linger was suspected, but a trace showed 17 to 90 ms per receive of a backlog.
 Several sessions per producer, chosen by key, were not tried.
+
+## One message at a time
+
+A plain HTTP worker made two requests per message, one after the other. A batch of commits can now carry a receive, which the gateway
+starts at once. All figures are commits/s of one worker, with three brokers and the client on 4 cores of a machine that other work
+loaded heavily. Runs alternated, and their spread is larger than most differences.
+
+| Worker | Separate requests | Shared request |
+|---|---|---|
+| A loop of blocking HTTP calls, three runs | 556, 720, 599 | 1,062, 1,091, 897 |
+| Python, many keys, median of nine runs | 512 | 581 |
+| Python, one key | 532 | 569 |
+| Python with one output, many keys | 537 | 440 |
+| Python with one output, one key | 414 | 361 |
+| Python without outputs again, median of five; many keys, one key | 463, 568 | 499, 485 |
+| TypeScript without outputs, the same | 493, 545 | 471, 510 |
+
+The guess was that the libraries would gain as much as the plain loop. They do not: they already sent the commit and the next receive
+concurrently, so their period was the receive's latency, and still is. They save one request per message. A commit with outputs takes
+longer than a receive, and sharing makes the worker wait for it, so the libraries share only commits without outputs, at a concurrency of 1.
+
+A receive is a name lookup, a request for a ticket and a flush. Reusing a ticket would save a round trip, but
+[would be valid in a partition](bugs/late-subscribe.md).

@@ -73,7 +73,9 @@ final class SendActions {
     sizeBytes += entry.getSizeBytes();
     String groupId = fields.findText("MessageGroupId");
     PendingEntry pending = new PendingEntry(entry, new CompletableFuture<>());
-    groups.computeIfAbsent(groupId == null ? fields : groupId, key -> new ArrayList<>()).add(pending);
+    groups
+        .computeIfAbsent(groupId == null ? fields : groupId, key -> new ArrayList<>())
+        .add(pending);
     return pending.result();
   }
 
@@ -83,7 +85,9 @@ final class SendActions {
         .lookUpQueue(queue)
         .thenAccept(
             descriptor ->
-                groups.values().forEach(group -> sendGroup(group, descriptor.getSettings().getSqs())));
+                groups
+                    .values()
+                    .forEach(group -> sendGroup(group, descriptor.getSettings().getSqs())));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback passes each outcome on.

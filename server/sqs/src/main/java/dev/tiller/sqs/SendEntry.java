@@ -2,19 +2,19 @@ package dev.tiller.sqs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tiller.client.proxy.IdempotentMessage.Namespace;
-import java.util.Arrays;
-import java.util.Base64;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.IdempotentMessage;
+import dev.tiller.client.proxy.IdempotentMessage.Namespace;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.SqsSettings;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;

@@ -4,11 +4,9 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
 import dev.tiller.client.CommitReceipt;
-import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
 import dev.tiller.client.SendReceipt;
-import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.Problem;
@@ -55,20 +53,10 @@ public final class MessageApi {
   }
 
   private static CompletableFuture<?> receiveMessages(ApiRequest request) throws IOException {
-    RequestBodies.Receive body = request.parseBody(RequestBodies::parseReceive);
-    CompletableFuture<List<Delivery>> receive =
-        ClientGroup.receiveForHost(
-            request.getClient(),
-            request.getRemoteHost(),
-            request.getPathParameter("queue"),
-            body.options(),
-            body.confirmsIsolation());
-    // Otherwise the long poll of a dead worker would lease the next message to nobody.
-    return request
-        .cancelOnDisconnect(receive)
-        .thenApply(
-            deliveries ->
-                Map.of("deliveries", deliveries.stream().map(JsonOutput::toJson).toList()));
+    String queue = request.getPathParameter("queue");
+    return Receives.startReceive(
+            request, request.parseBody(input -> RequestBodies.parseReceive(input, queue)))
+        .thenApply(Receives::formatReply);
   }
 
   private static CompletableFuture<?> commitLease(ApiRequest request) throws IOException {
@@ -79,7 +67,8 @@ public final class MessageApi {
 
   /** Starts independent commits together, so that they share one round trip and one flush. */
   private static CompletableFuture<?> commitLeases(ApiRequest request) throws IOException {
-    List<RequestBodies.BatchElement> elements = request.parseBatchBody(RequestBodies::parseCommits);
+    RequestBodies.CommitBatch batch = request.parseBatchBody(RequestBodies::parseCommits);
+    List<RequestBodies.BatchElement> elements = batch.elements();
     Stream<Message> outputs =
         elements.stream()
             .flatMap(
@@ -99,7 +88,18 @@ public final class MessageApi {
           result.handle(
               (receipt, failure) -> failure == null ? receipt : Problem.fromFailure(failure)));
     }
-    return FutureLists.collectResults(results).thenApply(list -> Map.of("results", list));
+    CompletableFuture<List<Object>> commits = FutureLists.collectResults(results);
+    RequestBodies.Receive receive = batch.receive();
+    if (receive == null) {
+      return commits.thenApply(list -> Map.of("results", list));
+    }
+    return commits.thenCombine(
+        Receives.joinCommits(
+            Receives.startReceive(request, receive),
+            receive.options().waitTime(),
+            commits,
+            getOperations(request)::release),
+        (list, reply) -> reply.putPOJO("results", list));
   }
 
   private static CompletableFuture<CommitReceipt> startCommit(

@@ -31,7 +31,9 @@ final class RequestBodies {
 
   record RefusedCommit(Exception refusal) implements BatchElement {}
 
-  record Receive(ReceiveOptions options, boolean confirmsIsolation) {}
+  record Receive(String queue, ReceiveOptions options, boolean confirmsIsolation) {}
+
+  record CommitBatch(List<BatchElement> elements, @Nullable Receive receive) {}
 
   record Renewal(String lease, Duration leaseDuration) {}
 
@@ -72,7 +74,9 @@ final class RequestBodies {
     return new Send(epoch, firstSequence, messages);
   }
 
-  static Receive parseReceive(JsonInput input) throws IOException {
+  /** Parses a receive, which names its own queue if {@code pathQueue} is null. */
+  static Receive parseReceive(JsonInput input, @Nullable String pathQueue) throws IOException {
+    String queue = pathQueue;
     ReceiveOptions options = ReceiveOptions.DEFAULT;
     boolean confirmsIsolation = false;
     for (String field = input.readNonNullFieldName();
@@ -84,44 +88,47 @@ final class RequestBodies {
         case "wait_ms" -> options = options.withWaitTime(input.readMilliseconds());
         case "lease_ms" -> options = options.withLeaseDuration(input.readMilliseconds());
         case "confirms_isolation" -> confirmsIsolation = input.readBoolean();
+        case "queue" -> queue = input.readText();
         default ->
             throw input.createUnknownFieldError(
-                "max_messages, max_messages_per_key, wait_ms, lease_ms, confirms_isolation");
+                "max_messages, max_messages_per_key, wait_ms, lease_ms, confirms_isolation, queue");
       }
     }
     long waitMs = options.waitTime().toMillis();
     if (waitMs < 0 || waitMs > MAX_WAIT_MS) {
       throw input.createError("wait_ms is " + waitMs + " but must be from 0 to " + MAX_WAIT_MS);
     }
-    return new Receive(options, confirmsIsolation);
+    if (queue == null) {
+      throw input.createError("a receive has no \"queue\" field");
+    }
+    if (pathQueue != null && !queue.equals(pathQueue)) {
+      throw input.createError("\"queue\" differs from the queue in the path");
+    }
+    return new Receive(queue, options, confirmsIsolation);
   }
 
-  static List<BatchElement> parseCommits(JsonInput input) throws IOException {
-    return parseBatch(
-        input,
-        "commits",
-        MAX_COMMITS_PER_REQUEST,
-        element ->
-            element.readOrSkipObject(fields -> parseCommit(fields, null), RefusedCommit::new));
-  }
-
-  /** Parses an object whose only field is the array {@code name}. */
-  private static <T> List<T> parseBatch(
-      JsonInput input, String name, int maxCount, JsonInput.ObjectParser<T> elementParser)
-      throws IOException {
-    List<T> elements = null;
+  static CommitBatch parseCommits(JsonInput input) throws IOException {
+    List<BatchElement> elements = null;
+    Receive receive = null;
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
-      if (!field.equals(name)) {
-        throw input.createUnknownFieldError(name);
+      switch (field) {
+        case "commits" ->
+            elements =
+                input.readObjects(
+                    MAX_COMMITS_PER_REQUEST,
+                    element ->
+                        element.readOrSkipObject(
+                            fields -> parseCommit(fields, null), RefusedCommit::new));
+        case "receive" -> receive = input.readObject(fields -> parseReceive(fields, null));
+        default -> throw input.createUnknownFieldError("commits, receive");
       }
-      elements = input.readObjects(maxCount, elementParser);
     }
     if (elements == null) {
-      throw input.createError("\"" + name + "\" is required");
+      throw input.createError("\"commits\" is required");
     }
-    return elements;
+    return new CommitBatch(elements, receive);
   }
 
   /** Parses a commit, which names its own lease if {@code pathLease} is null. */
@@ -195,7 +202,19 @@ final class RequestBodies {
   }
 
   static List<Renewal> parseRenewals(JsonInput input) throws IOException {
-    return parseBatch(input, "renewals", MAX_RENEWALS_PER_REQUEST, RequestBodies::parseRenewal);
+    List<Renewal> renewals = null;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      if (!field.equals("renewals")) {
+        throw input.createUnknownFieldError("renewals");
+      }
+      renewals = input.readObjects(MAX_RENEWALS_PER_REQUEST, RequestBodies::parseRenewal);
+    }
+    if (renewals == null) {
+      throw input.createError("\"renewals\" is required");
+    }
+    return renewals;
   }
 
   private static Renewal parseRenewal(JsonInput input) throws IOException {

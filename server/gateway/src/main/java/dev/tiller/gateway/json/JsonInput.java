@@ -210,6 +210,12 @@ public final class JsonInput {
     return objectCount;
   }
 
+  /** Reads one object. */
+  public <T> T readObject(ObjectParser<T> fieldParser) throws IOException {
+    requireToken(JsonToken.START_OBJECT, "an object");
+    return fieldParser.parseFields(this);
+  }
+
   /** Reads an array of at most {@code maxCount} objects. */
   public <T> List<T> readObjects(int maxCount, ObjectParser<T> elementParser) throws IOException {
     requireToken(JsonToken.START_ARRAY, "an array");
