@@ -4,7 +4,7 @@ import { formatPath, type Transport } from "./transport.js";
 const MAX_BATCH_COUNT = 1000;
 const MAX_BATCH_BYTES = 2 << 20;
 const MAX_BATCHES_IN_FLIGHT = 4;
-const COMMITS_PATH = formatPath("commits");
+export const COMMITS_PATH = formatPath("commits");
 
 interface PendingCommit {
   encoded: string;
@@ -50,7 +50,7 @@ export class CommitBatcher {
   private async sendBatch(batch: PendingCommit[]): Promise<void> {
     try {
       const body = `{"commits":[${batch.map((commit) => commit.encoded).join()}]}`;
-      const results = await this.transport.sendBatch(COMMITS_PATH, body, batch.length);
+      const { results } = await this.transport.sendBatch(COMMITS_PATH, body, batch.length);
       batch.forEach((commit, index) => {
         const result = results[index];
         if (result instanceof TillerError) {

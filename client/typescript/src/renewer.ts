@@ -136,6 +136,7 @@ export class LeaseRenewer {
     const requestTime = performance.now();
     const results = await this.transport
       .sendBatch<RenewalResult>(RENEWALS_PATH, body, leases.length, timeoutMs, brokerOffset)
+      .then((reply) => reply.results)
       .catch((error) => leases.map(() => toTillerError(error)));
     leases.forEach((lease, index) => {
       const result = results[index]!;

@@ -55,6 +55,7 @@ export class Run {
   private nack: Nack | null = null;
   /** A copy of a failed request may commit the messages below this index. */
   private unknownEnd = 0;
+  private startedCommit?: Promise<void>;
 
   constructor(
     private readonly deliveries: Delivery[],
@@ -100,6 +101,19 @@ export class Run {
       cost = Math.max(outputCost, (performance.now() - startTime) / TARGET_DURATION_MS);
     }
     return this.handled.length > 0 ? cost / this.handled.length : null;
+  }
+
+  /**
+   * Makes the first attempt of `endLease` with `sender`, if every handler succeeded without outputs.
+   * A commit with outputs takes longer than a receive, so it is better left to overlap.
+   */
+  tryStartCommit(sender: (encoded: string) => Promise<void>): boolean {
+    const count = this.handled.length;
+    if (count < this.deliveries.length || this.handled.some(({ outputs }) => outputs.length > 0)) {
+      return false;
+    }
+    this.startedCommit = sender(this.encodeCommit(0, count));
+    return true;
   }
 
   /** Commits the handled messages, and nacks a failed one or releases the rest. */
@@ -185,8 +199,12 @@ export class Run {
   private async sendCommit(start: number, end: number): Promise<TillerError | null> {
     const { commitTimeoutMs, batcher, retryBatcher, aborted } = this.options;
     let attemptCount = 0;
-    const attempt = () =>
-      (attemptCount++ === 0 ? batcher : retryBatcher).sendCommit(this.encodeCommit(start, end));
+    const attempt = () => {
+      const { startedCommit } = this;
+      this.startedCommit = undefined;
+      const sender = attemptCount++ === 0 ? batcher : retryBatcher;
+      return startedCommit ?? sender.sendCommit(this.encodeCommit(start, end));
+    };
     const deadline = performance.now() + commitTimeoutMs;
     // A proxy may send these briefly, as during a reload, which must not cost a delivery attempt.
     const isRetriableFromProxy = (refusal: TillerError) =>

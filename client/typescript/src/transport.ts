@@ -13,6 +13,7 @@ import {
   UnconfirmedRefusalError,
 } from "./errors.js";
 import { checkText } from "./messages.js";
+import type { Delivery } from "./messages.js";
 
 const CLUSTER_HEADER = "tiller-cluster-id";
 const MAX_REQUEST_BYTES = 32 << 20;
@@ -131,20 +132,17 @@ export class Transport {
     count: number,
     timeoutMs?: number,
     brokerOffset = 0,
-  ): Promise<(T | TillerError)[]> {
+  ): Promise<{ results: (T | TillerError)[]; deliveries?: Delivery[] }> {
     const index = (this.brokerIndex + brokerOffset) % this.brokerCount;
-    const { results = [] } = await this.sendRequest<{ results?: (T | Problem)[] }>(
-      "POST",
-      path,
-      body,
-      timeoutMs,
-      index,
-    );
+    const { results = [], deliveries } = await this.sendRequest<{
+      results?: (T | Problem)[];
+      deliveries?: Delivery[];
+    }>("POST", path, body, timeoutMs, index);
     if (results.length !== count) {
       const detail = `the reply has ${results.length} results but the request had ${count} operations`;
       throw new TillerError("OUTCOME_UNKNOWN", detail);
     }
-    return results.map((result) => {
+    const outcomes = results.map((result) => {
       if (!("code" in result)) {
         return result;
       }
@@ -152,6 +150,7 @@ export class Transport {
       this.failOver(index, error);
       return error;
     });
+    return { results: outcomes, deliveries };
   }
 
   close(): void {

@@ -4,6 +4,7 @@ import { Condition, MAX_TIMEOUT_MS } from "./condition.js";
 import { checkOptionNames, checkRange } from "./errors.js";
 import { type Listeners, Reporter } from "./listeners.js";
 import type { Delivery } from "./messages.js";
+import { NextReceive, NO_DELIVERIES, type ReceiveResult } from "./next-receive.js";
 import { LeaseRenewer } from "./renewer.js";
 import { retryRequest, waitForAbort } from "./retry.js";
 import { Run, type RunOptions } from "./run.js";
@@ -29,12 +30,6 @@ export interface WorkerOptions extends Listeners {
   leaseMs?: number;
   /** How many messages of one key may be leased and committed together. The default is 256. */
   maxRunLength?: number;
-}
-
-interface ReceiveResult {
-  deliveries: Delivery[];
-  /** A time before their leases started. */
-  requestTime: number;
 }
 
 interface WorkerSettings {
@@ -102,42 +97,68 @@ export class Worker extends Closeable {
   }
 
   private async receiveUntilStopped(): Promise<void> {
-    const isIdle = () => this.runCount === 0;
     while (!this.stopper.signal.aborted) {
-      const { deliveries, requestTime } = await this.receiveDeliveries(this.countFreeSlots());
-      const runs = this.createRuns(deliveries, requestTime);
-      if (deliveries[0]?.isolated) {
-        // A crash during this last attempt must be the fault of its own message. Its lease is
-        // not renewed during the first pause, so a crash then counts no attempt.
-        const timeoutMs = Math.min(MAX_ISOLATION_PAUSE_MS, deliveries[0].lease_ms / 2);
-        await this.condition.waitUntil(isIdle, timeoutMs);
-        runs.forEach((run) => void this.executeRun(run));
-        await this.condition.waitUntil(isIdle, MAX_ISOLATION_PAUSE_MS);
-      } else {
-        runs.forEach((run) => void this.executeRun(run));
+      let received = await this.receiveDeliveries(this.countFreeSlots());
+      while (received.deliveries.length > 0) {
+        received = await this.processDeliveries(received);
       }
       await this.condition.waitUntil(() => this.countFreeSlots() > 0);
       await this.condition.waitUntil(() => this.countFreeSlots() === this.concurrency, LINGER_MS);
     }
-    await this.condition.waitUntil(isIdle);
+    await this.condition.waitUntil(() => this.runCount === 0);
     this.finished = true;
     this.condition.notifyAll();
+  }
+
+  /** Starts the runs, and returns what a receive in the request of their commit has got. */
+  private async processDeliveries(received: ReceiveResult): Promise<ReceiveResult> {
+    const runs = this.createRuns(received);
+    const first = received.deliveries[0]!;
+    if (first.isolated) {
+      const isIdle = () => this.runCount === 0;
+      // A crash during this last attempt must be the fault of its own message. Its lease is
+      // not renewed during the first pause, so a crash then counts no attempt.
+      await this.condition.waitUntil(isIdle, Math.min(MAX_ISOLATION_PAUSE_MS, first.lease_ms / 2));
+      runs.forEach((run) => void this.executeRun(run));
+      await this.condition.waitUntil(isIdle, MAX_ISOLATION_PAUSE_MS);
+      return NO_DELIVERIES;
+    }
+    // With more handlers, commits already share requests, and overlap the receives.
+    const nextReceive =
+      this.concurrency === 1 && this.runCount <= 1 ? this.createNextReceive() : undefined;
+    runs.forEach((run, index) => void this.executeRun(run, index === 0 ? nextReceive : undefined));
+    return nextReceive?.received ?? NO_DELIVERIES;
+  }
+
+  private createNextReceive(): NextReceive {
+    const { queue, batcher } = this.runOptions;
+    const body = { ...this.createReceiveBody(1), queue };
+    return new NextReceive(this.transport, batcher, body, async (received) => {
+      for (const run of this.createRuns(received)) {
+        await run.endLease();
+        this.renewer.removeLease(run.lease);
+      }
+    });
   }
 
   private countFreeSlots(): number {
     return this.concurrency - Math.max(this.handlingCount, this.runCount - MAX_PENDING_COMMITS);
   }
 
-  private async receiveDeliveries(slotCount: number): Promise<ReceiveResult> {
+  private createReceiveBody(slotCount: number): object {
     const maxRunLength = Math.min(this.maxRunLength, Math.floor(MAX_RECEIVE_COUNT / slotCount));
     const runLength = Math.max(1, Math.min(maxRunLength, Math.round(1 / this.messageCost)));
-    const body = JSON.stringify({
+    return {
       max_messages: slotCount * runLength,
       max_messages_per_key: runLength,
       wait_ms: RECEIVE_WAIT_MS,
       lease_ms: this.leaseMs,
       confirms_isolation: true,
-    });
+    };
+  }
+
+  private async receiveDeliveries(slotCount: number): Promise<ReceiveResult> {
+    const body = JSON.stringify(this.createReceiveBody(slotCount));
     const attempt = async () => {
       const requestTime = performance.now();
       const { deliveries } = await this.transport.sendRequest<{ deliveries: Delivery[] }>(
@@ -156,11 +177,11 @@ export class Worker extends Closeable {
         this.runOptions.reporter.reportError(error, null);
       }
       await waitForAbort(signal, ERROR_DELAY_MS);
-      return { deliveries: [], requestTime: 0 };
+      return NO_DELIVERIES;
     }
   }
 
-  private createRuns(deliveries: Delivery[], requestTime: number): Run[] {
+  private createRuns({ deliveries, requestTime }: ReceiveResult): Run[] {
     const groups: Delivery[][] = [];
     deliveries.forEach((delivery, index) => {
       if (delivery.key === null || delivery.key !== deliveries[index - 1]?.key) {
@@ -174,7 +195,7 @@ export class Worker extends Closeable {
     });
   }
 
-  private async executeRun(run: Run): Promise<void> {
+  private async executeRun(run: Run, nextReceive?: NextReceive): Promise<void> {
     this.runCount++;
     this.handlingCount++;
     const reportError = (error: unknown) => {
@@ -187,6 +208,13 @@ export class Worker extends Closeable {
     }
     this.handlingCount--;
     this.condition.notifyAll();
+    if (
+      nextReceive &&
+      (this.stopper.signal.aborted ||
+        !run.tryStartCommit((commit) => nextReceive.sendCommit(commit)))
+    ) {
+      nextReceive.cancel();
+    }
     await run.endLease().catch(reportError);
     this.renewer.removeLease(run.lease);
     this.runCount--;

@@ -133,11 +133,14 @@ class Run:
             cost = max(output_cost, (time.monotonic() - start_time) / TARGET_DURATION_S)
         return cost / len(self._handled) if self._handled else None
 
-    def start_commit(self) -> Future[None] | None:
-        """Starts the first attempt of `end_lease` without blocking, if every handler succeeded."""
+    def has_outputs(self) -> bool:
+        return any(effects.outputs for effects in self._handled)
+
+    def start_commit(self, sender: Callable[[bytes], Future[None]]) -> Future[None] | None:
+        """Starts the first attempt of `end_lease` with `sender`, if every handler succeeded."""
         count = len(self._handled)
         if count == len(self._deliveries) and not self._aborted.is_set():
-            self._started_commit = self._batcher.submit_commit(self._encode_commit(0, count))
+            self._started_commit = sender(self._encode_commit(0, count))
         return self._started_commit
 
     def end_lease(self) -> None:

@@ -165,8 +165,20 @@ class Transport:
 
         The request goes to the broker that is `broker_offset` positions after the current one.
         """
+        return list(self.send_batch_request(path, body, count, timeout, broker_offset)["results"])
+
+    def send_batch_request(
+        self,
+        path: str,
+        body: bytes,
+        count: int,
+        timeout: float = ATTEMPT_TIMEOUT_S,
+        broker_offset: int = 0,
+    ) -> JsonObject:
+        """Does `send_batch`, and returns the whole reply."""
         index = (self._pool_index + broker_offset) % self.broker_count
-        results = self._send_with_failover(index, "POST", path, body, timeout).get("results", [])
+        reply = self._send_with_failover(index, "POST", path, body, timeout)
+        results = reply.setdefault("results", [])
         if len(results) != count:
             detail = f"the reply has {len(results)} results but the request had {count} operations"
             raise TillerError("OUTCOME_UNKNOWN", detail)
@@ -174,7 +186,7 @@ class Transport:
             if "code" in result:
                 results[position] = error = TillerError(result["code"], result["detail"])
                 self._fail_over(index, error)
-        return list(results)
+        return reply
 
     def close(self) -> None:
         self._closed = True

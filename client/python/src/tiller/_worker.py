@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -12,6 +12,7 @@ from queue import Empty, SimpleQueue
 from ._closeable import Closeable
 from ._commits import CommitBatcher
 from ._messages import JsonObject, encode_json
+from ._next_receive import NextReceive, Received
 from ._renewer import LeaseRenewer
 from ._retry import retry_request
 from ._run import Run, RunOptions, RunServices
@@ -83,7 +84,9 @@ class Worker(Closeable):
     def _receive_until_stopped(self) -> None:
         while slot_count := self._wait_for_slots():
             try:
-                self._process_deliveries(*self._receive_deliveries(slot_count))
+                received = self._receive_deliveries(slot_count)
+                while next_receive := self._process_deliveries(received):
+                    received = next_receive.await_deliveries()
             except BaseException as error:
                 if not self._stopping.is_set():
                     self._options.report_error(error, None)
@@ -92,16 +95,30 @@ class Worker(Closeable):
         self._close_services()
         self._on_closed(self)
 
-    def _process_deliveries(self, deliveries: list[JsonObject], request_time: float) -> None:
-        if deliveries and deliveries[0].get("isolated"):
+    def _process_deliveries(self, received: Received) -> NextReceive | None:
+        """Starts the runs, and returns the receive that will share their commit's request."""
+        deliveries = received.deliveries
+        if not deliveries:
+            return None
+        if deliveries[0].get("isolated"):
             # A crash during this last attempt must be the fault of its own message. Its lease is
             # not renewed during the first pause, so a crash then counts no attempt.
             timeout = min(MAX_ISOLATION_PAUSE_S, deliveries[0]["lease_ms"] / 1000 / 2)
             self._wait_until(lambda: self._run_count == 0, timeout)
-            self._start_runs(deliveries, request_time)
+            self._start_runs(received, None)
             self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
-        else:
-            self._start_runs(deliveries, request_time)
+            return None
+        next_receive = self._plan_next_receive()
+        self._start_runs(received, next_receive)
+        return next_receive
+
+    def _plan_next_receive(self) -> NextReceive | None:
+        """With more handlers, commits already share requests, and overlap the receives."""
+        self._wait_until(lambda: True)
+        if self._concurrency > 1 or self._run_count > 1:
+            return None
+        body = self._create_receive_body(1) | {"queue": self._options.queue}
+        return NextReceive(self._transport, self._services.batcher, body, self._release_deliveries)
 
     def _wait_for_slots(self) -> int:
         """Returns how many runs may start, or 0 once the worker is stopping."""
@@ -119,11 +136,10 @@ class Worker(Closeable):
             while not self._events.empty() or not predicate():
                 self._events.get(timeout=deadline and max(0, deadline - time.monotonic()))()
 
-    def _receive_deliveries(self, slot_count: int) -> tuple[list[JsonObject], float]:
-        """Returns the deliveries, and a time before their leases started."""
+    def _create_receive_body(self, slot_count: int) -> JsonObject:
         max_run_length = min(self._max_run_length, MAX_RECEIVE_COUNT // slot_count)
         run_length = max(1, round(1 / max(self._message_cost, 1 / max_run_length)))
-        body = {
+        return {
             "max_messages": slot_count * run_length,
             "max_messages_per_key": run_length,
             "wait_ms": RECEIVE_WAIT_MS,
@@ -131,34 +147,54 @@ class Worker(Closeable):
             "confirms_isolation": True,
         }
 
-        def attempt_receive(timeout: float) -> tuple[list[JsonObject], float]:
+    def _receive_deliveries(self, slot_count: int) -> Received:
+        body = self._create_receive_body(slot_count)
+
+        def attempt_receive(timeout: float) -> Received:
             request_time = time.monotonic()
             reply = self._transport.send_request(
                 "POST", self._receive_path, encode_json(body), timeout
             )
-            return reply["deliveries"], request_time
+            return Received(reply["deliveries"], request_time)
 
         deadline = time.monotonic() + REQUEST_TIMEOUT_S
         return retry_request(attempt_receive, deadline, self._stopping, has_effect=False)
 
-    def _start_runs(self, deliveries: list[JsonObject], request_time: float) -> None:
+    def _create_runs(self, received: Received) -> Iterator[Run]:
         # Each message without a key is a run of its own.
-        for _, group in groupby(deliveries, lambda delivery: delivery["key"] or object()):
+        for _, group in groupby(received.deliveries, lambda delivery: delivery["key"] or object()):
             members = list(group)
-            lease = self._renewer.add_lease(members[0], request_time)
-            run = Run(members, lease, self._options, self._services)
-            self._pool.submit_task(partial(self._execute_run, run))
+            lease = self._renewer.add_lease(members[0], received.request_time)
+            yield Run(members, lease, self._options, self._services)
+
+    def _start_runs(self, received: Received, next_receive: NextReceive | None) -> None:
+        for run in self._create_runs(received):
+            self._pool.submit_task(partial(self._execute_run, run, next_receive))
+            next_receive = None
             self._handling_count += 1
             self._run_count += 1
 
-    def _execute_run(self, run: Run) -> None:
+    def _release_deliveries(self, received: Received) -> None:
+        for run in self._create_runs(received):
+            run.end_lease()
+            self._renewer.remove_lease(run.lease)
+
+    def _execute_run(self, run: Run, next_receive: NextReceive | None) -> None:
         cost = future = None
         try:
-            cost = run.call_handlers(self._stopping)
-            future = run.start_commit()
+            try:
+                cost = run.call_handlers(self._stopping)
+            finally:
+                self._events.put(partial(self._on_handlers_ended, cost))
+            # A commit with outputs takes longer than a receive, so it is better left to overlap.
+            if next_receive and not run.has_outputs() and not self._stopping.is_set():
+                future = run.start_commit(next_receive.send_commit)
+            else:
+                future = run.start_commit(self._services.batcher.submit_commit)
         except BaseException as error:
             self._options.report_error(error, None)
-        self._events.put(partial(self._on_handlers_ended, cost))
+        if next_receive:
+            next_receive.close()
         # A thread per pending commit would spend most of its time contending for the GIL.
         if future:
             future.add_done_callback(partial(self._on_commit_attempted, run))
