@@ -10,10 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Runs the receive of a request, alone or beside a batch of commits. */
-@SuppressWarnings("FutureReturnValueIgnored") // Each callback handles every outcome.
+// Each callback handles every outcome, and a lease whose release fails expires.
+@SuppressWarnings({"FutureReturnValueIgnored", "ReturnValueIgnored"})
 final class Receives {
   /** How long a receive and the commits of its request wait for each other. */
   private static final long MAX_DELAY_MS = 200;
@@ -49,7 +50,7 @@ final class Receives {
       CompletableFuture<List<Delivery>> receive,
       Duration waitTime,
       CompletableFuture<?> commits,
-      Consumer<String> leaseReleaser) {
+      Function<String, CompletableFuture<Void>> leaseReleaser) {
     long endNanos = System.nanoTime() + waitTime.toNanos();
     commits.whenComplete(
         (results, failure) -> {
@@ -75,7 +76,9 @@ final class Receives {
 
   /** Returns {@code deliveries} once the commits have ended, or else none. */
   private static CompletableFuture<List<Delivery>> awaitCommits(
-      List<Delivery> deliveries, CompletableFuture<?> commits, Consumer<String> leaseReleaser) {
+      List<Delivery> deliveries,
+      CompletableFuture<?> commits,
+      Function<String, CompletableFuture<Void>> leaseReleaser) {
     if (deliveries.isEmpty()) {
       return CompletableFuture.completedFuture(deliveries);
     }
@@ -92,11 +95,12 @@ final class Receives {
   }
 
   /** The release of a key's first message returns its later ones too. */
-  private static void releaseDeliveries(List<Delivery> deliveries, Consumer<String> leaseReleaser) {
+  private static void releaseDeliveries(
+      List<Delivery> deliveries, Function<String, CompletableFuture<Void>> leaseReleaser) {
     String previousKey = null;
     for (Delivery delivery : deliveries) {
       if (previousKey == null || !previousKey.equals(delivery.key())) {
-        leaseReleaser.accept(delivery.lease());
+        leaseReleaser.apply(delivery.lease());
       }
       previousKey = delivery.key();
     }

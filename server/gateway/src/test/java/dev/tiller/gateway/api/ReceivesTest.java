@@ -43,7 +43,14 @@ class ReceivesTest {
   private String formatReply(
       CompletableFuture<List<Delivery>> receive, CompletableFuture<?> commits) {
     CompletableFuture<ObjectNode> reply =
-        Receives.joinCommits(receive, Duration.ZERO, commits, releasedLeases::add);
+        Receives.joinCommits(
+            receive,
+            Duration.ZERO,
+            commits,
+            lease -> {
+              releasedLeases.add(lease);
+              return completedFuture(null);
+            });
     return JsonOutput.formatLine(reply.orTimeout(30, TimeUnit.SECONDS).join());
   }
 
