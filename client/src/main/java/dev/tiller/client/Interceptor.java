@@ -17,7 +17,8 @@ public interface Interceptor {
   /**
    * Runs on a handler's thread before the handler.
    *
-   * @return a scope that is closed on the same thread when the handler returns or throws
+   * @return a scope that is closed on the same thread when the handler returns or throws. An {@link
+   *     AttemptScope} also learns the outcome.
    */
   default AutoCloseable onHandle(ReceivedMessage message) {
     return () -> {};

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * keeps a {@code traceparent} that it has. Otherwise it gets the calling thread's context, and an
  * output without either gets its input's. A malformed context is not passed on.
  *
- * <p>Override {@link #onHandle} to start a span for each handler call.
+ * <p>{@link dev.tiller.client.tracing.OpenTelemetryInterceptor} also makes spans.
  */
 public class TraceContextInterceptor implements Interceptor {
   private static final String TRACE_PARENT = "traceparent";

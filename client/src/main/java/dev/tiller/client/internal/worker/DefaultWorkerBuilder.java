@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.AsyncHandler;
+import dev.tiller.client.AttemptScope;
 import dev.tiller.client.CommitListener;
 import dev.tiller.client.FailureListener;
 import dev.tiller.client.Handler;
@@ -145,11 +146,13 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
     return worker;
   }
 
-  @SuppressWarnings("try") // The scope is only closed.
   private AsyncHandler interceptHandler(AsyncHandler handler) {
     Interceptor interceptor = context.getInterceptor();
     return (message, transaction) -> {
       try (AutoCloseable scope = interceptor.onHandle(message)) {
+        if (scope instanceof AttemptScope attempt) {
+          ((StagedTransaction) transaction).setAttemptScope(attempt);
+        }
         return handler.handle(message, transaction);
       }
     };

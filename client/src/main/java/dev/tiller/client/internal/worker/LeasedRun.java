@@ -163,6 +163,9 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
       executorTimer.cancel();
     }
     StagedTransaction unsuccessful = execution.getUnsuccessfulTransaction();
+    if (unsuccessful != null) {
+      worker.getListeners().reportAttempt(unsuccessful, null);
+    }
     Throwable error = unsuccessful != null ? unsuccessful.getError() : execution.getRejection();
     if (error != null) {
       worker

@@ -1,5 +1,6 @@
 package dev.tiller.client.internal.worker;
 
+import dev.tiller.client.AttemptScope;
 import dev.tiller.client.CommitListener;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Interceptor;
@@ -55,6 +56,7 @@ final class StagedTransaction implements Transaction {
   private String reason = "";
   private @Nullable Throwable error;
   private @Nullable CommitListener listener;
+  private @Nullable AttemptScope attemptScope;
   private boolean sealed;
 
   StagedTransaction(
@@ -209,6 +211,14 @@ final class StagedTransaction implements Transaction {
 
   @Nullable CommitListener getListener() {
     return listener;
+  }
+
+  void setAttemptScope(AttemptScope attemptScope) {
+    this.attemptScope = attemptScope;
+  }
+
+  @Nullable AttemptScope getAttemptScope() {
+    return attemptScope;
   }
 
   private void changeTimer(TimerChange change) {

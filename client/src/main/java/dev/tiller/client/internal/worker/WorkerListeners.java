@@ -1,6 +1,9 @@
 package dev.tiller.client.internal.worker;
 
+import dev.tiller.client.AttemptOutcome;
+import dev.tiller.client.AttemptScope;
 import dev.tiller.client.CommitListener;
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
@@ -46,8 +49,29 @@ final class WorkerListeners {
     if (failure == null) {
       committedCount++;
     }
+    reportAttempt(transaction, failure);
     callCommitListener(transaction.getListener(), transaction.getMessage(), failure);
     callCommitListener(settings.commitListener(), transaction.getMessage(), failure);
+  }
+
+  /** Ends an attempt's scope. {@code commitFailure} is null unless a commit has failed. */
+  void reportAttempt(StagedTransaction transaction, @Nullable TillerException commitFailure) {
+    AttemptScope scope = transaction.getAttemptScope();
+    if (scope == null) {
+      return;
+    }
+    AttemptOutcome outcome =
+        switch (transaction.getDecision()) {
+          case COMMIT -> getCommitOutcome(commitFailure);
+          case NACK -> AttemptOutcome.NACKED;
+          case DEFER -> AttemptOutcome.DEFERRED;
+          case DEAD_LETTER -> AttemptOutcome.DEAD_LETTERED;
+          case PARK -> AttemptOutcome.PARKED;
+          case ABANDON -> AttemptOutcome.ABANDONED;
+          case FAIL -> AttemptOutcome.HANDLER_FAILED;
+        };
+    Throwable error = commitFailure == null ? transaction.getError() : commitFailure;
+    callListener(() -> scope.onOutcome(outcome, error));
   }
 
   void reportCommitError(ReceivedMessage message, TillerException failure) {
@@ -97,6 +121,15 @@ final class WorkerListeners {
       Throwables.logSafely(
           LOGGER, "A listener of the worker of " + settings.queues() + " failed", listenerError);
     }
+  }
+
+  private static AttemptOutcome getCommitOutcome(@Nullable TillerException failure) {
+    if (failure == null) {
+      return AttemptOutcome.COMMITTED;
+    }
+    return failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        ? AttemptOutcome.COMMIT_UNKNOWN
+        : AttemptOutcome.COMMIT_FAILED;
   }
 
   private static TillerException describeFailure(ReceivedMessage message, TillerException failure) {

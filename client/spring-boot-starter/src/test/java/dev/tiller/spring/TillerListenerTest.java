@@ -1,0 +1,230 @@
+package dev.tiller.spring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.client.Producer;
+import dev.tiller.client.ReceivedMessage;
+import dev.tiller.client.Transaction;
+import dev.tiller.client.Worker;
+import dev.tiller.client.WorkerStatus;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QueueStats;
+import dev.tiller.junit.EmbeddedBroker;
+import dev.tiller.junit.TillerExtension;
+import io.opentelemetry.api.OpenTelemetry;
+import io.opentelemetry.api.trace.StatusCode;
+import io.opentelemetry.sdk.testing.junit5.OpenTelemetryExtension;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.boot.Banner;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.scheduling.annotation.Async;
+
+@ExtendWith(TillerExtension.class)
+class TillerListenerTest {
+  @RegisterExtension
+  static final OpenTelemetryExtension TELEMETRY = OpenTelemetryExtension.create();
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @EnableAutoConfiguration
+  static class Application {}
+
+  static class Pipeline {
+    final List<String> invoices = new CopyOnWriteArrayList<>();
+
+    @TillerListener(value = "${queue}", concurrency = "${handlers:4}", leaseDuration = "1m")
+    void bookTruck(Transaction transaction, String order, ReceivedMessage message)
+        throws IOException {
+      transaction.setState(order.getBytes(UTF_8));
+      transaction.send(
+          message.queue() + "-billing", null, (order + message.attempt()).getBytes(UTF_8));
+      if (message.attempt() == 1) {
+        throw new IOException("the first attempt fails");
+      }
+    }
+
+    @TillerListener("${queue}-billing")
+    void recordInvoice(byte[] invoice) {
+      invoices.add(new String(invoice, UTF_8));
+    }
+
+    @Bean
+    OpenTelemetry openTelemetry() {
+      return TELEMETRY.getOpenTelemetry();
+    }
+  }
+
+  static class BlockingListener {
+    final CountDownLatch started = new CountDownLatch(1);
+    final CountDownLatch released = new CountDownLatch(1);
+
+    @TillerListener("${queue}")
+    void awaitRelease() throws InterruptedException {
+      started.countDown();
+      released.await();
+    }
+  }
+
+  static class ProxiedListener {
+    final AtomicInteger adviceCount = new AtomicInteger();
+
+    static class Target {
+      @TillerListener("${queue}")
+      public void ignoreMessage() {}
+    }
+
+    @Bean
+    Target target() {
+      ProxyFactory factory = new ProxyFactory(new Target());
+      factory.addAdvice(
+          (MethodInterceptor)
+              invocation -> {
+                adviceCount.incrementAndGet();
+                return invocation.proceed();
+              });
+      return (Target) factory.getProxy();
+    }
+  }
+
+  static class ReturnsFuture {
+    @TillerListener("queue")
+    CompletableFuture<?> handleInvalid() {
+      return new CompletableFuture<>();
+    }
+  }
+
+  static class RunsAsynchronously {
+    @Async
+    @TillerListener("queue")
+    void handleInvalid() {}
+  }
+
+  static class HasUnknownParameter {
+    @TillerListener("queue")
+    void handleInvalid(Integer body) {}
+  }
+
+  static class HasUnresolvedQueue {
+    @TillerListener("${undefined}")
+    void handleInvalid() {}
+  }
+
+  private final String queue = UUID.randomUUID().toString();
+  private EmbeddedBroker broker;
+
+  @BeforeEach
+  void createQueues(EmbeddedBroker embeddedBroker) {
+    broker = embeddedBroker;
+    for (String name : List.of(queue, queue + "-billing")) {
+      broker.getClient().getAdminClient().createQueue(name, QueueOptions.DEFAULT).join();
+    }
+  }
+
+  @Test
+  void returningCommitsAndThrowingNacksAndBothAreTraced() {
+    try (ConfigurableApplicationContext context = startApplication(Pipeline.class)) {
+      sendMessage(context);
+
+      await().atMost(TIMEOUT).until(() -> TELEMETRY.getSpans().size() == 3);
+      assertThat(context.getBean(Pipeline.class).invoices).containsExactly("größe2");
+      assertThat(TELEMETRY.getSpans())
+          .map(span -> span.getStatus().getStatusCode())
+          .containsExactly(StatusCode.ERROR, StatusCode.UNSET, StatusCode.UNSET);
+    }
+  }
+
+  @Test
+  void applicationStaysAliveAndItsCloseLetsARunningHandlerCommit() throws InterruptedException {
+    ConfigurableApplicationContext context = startApplication(BlockingListener.class);
+    BlockingListener listener = context.getBean(BlockingListener.class);
+    sendMessage(context);
+    listener.started.await();
+    assertThat(hasKeepAliveThread()).isTrue();
+
+    Worker worker = context.getBean(TillerListeners.class).getWorkers().get(0);
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(context::close);
+    await().atMost(TIMEOUT).until(() -> worker.getStatus().state() == WorkerStatus.State.CLOSING);
+    listener.released.countDown();
+
+    assertThat(closed).succeedsWithin(TIMEOUT);
+    assertThat(getStats().committedTotal()).isEqualTo(1);
+    await().atMost(TIMEOUT).until(() -> !hasKeepAliveThread());
+  }
+
+  @Test
+  void proxysAdviceAppliesToTheListener() {
+    try (ConfigurableApplicationContext context = startApplication(ProxiedListener.class)) {
+      sendMessage(context);
+
+      await().atMost(TIMEOUT).until(() -> getStats().committedTotal() == 1);
+      assertThat(context.getBean(ProxiedListener.class).adviceCount).hasValue(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        ReturnsFuture.class,
+        RunsAsynchronously.class,
+        HasUnknownParameter.class,
+        HasUnresolvedQueue.class
+      })
+  void invalidListenerFailsTheStartAndIsNamed(Class<?> listener) {
+    assertThatThrownBy(() -> startApplication(listener))
+        .cause()
+        .hasMessageContaining("handleInvalid");
+  }
+
+  private ConfigurableApplicationContext startApplication(Class<?> listener) {
+    return new SpringApplicationBuilder(Application.class, listener)
+        .bannerMode(Banner.Mode.OFF)
+        .properties(
+            Map.of(
+                "tiller.bootstrap",
+                broker.getBootstrap(),
+                "tiller.send-timeout",
+                "1m",
+                "spring.main.lazy-initialization",
+                true,
+                "logging.level.root",
+                "off",
+                "queue",
+                queue))
+        .run();
+  }
+
+  private void sendMessage(ConfigurableApplicationContext context) {
+    context.getBean(Producer.class).send(queue, "k", "größe".getBytes(UTF_8)).join();
+  }
+
+  private QueueStats getStats() {
+    return broker.getClient().getAdminClient().getMessageAdmin().getQueueStats(queue).join();
+  }
+
+  private static boolean hasKeepAliveThread() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(thread -> thread.getName().equals("tiller-listeners") && !thread.isDaemon());
+  }
+}
