@@ -54,13 +54,7 @@ final class IdempotentBatcher {
 
   /** Transmits {@code attempt} in a later task. */
   void addAttempt(Attempt attempt) {
-    long routeKey = attempt.getMessages().get(0).routeKey();
-    ShardLocation shard = context.getRouter().getTable().findShard(routeKey);
-    long startKey =
-        shard == null
-            ? routeKey
-            : Math.max(
-                shard.getStartKey(), RouteKeys.getQueueStart(RouteKeys.getQueueId(routeKey)));
+    long startKey = findStartKey(attempt);
     Destination destination = destinations.get(startKey);
     if (destination == null) {
       destination = new Destination(startKey);
@@ -68,6 +62,14 @@ final class IdempotentBatcher {
       context.getSendWindow(startKey).awaitTurn(destination);
     }
     destination.addAttempt(attempt);
+  }
+
+  private long findStartKey(Attempt attempt) {
+    long routeKey = attempt.getMessages().get(0).routeKey();
+    ShardLocation shard = context.getRouter().getTable().findShard(routeKey);
+    return shard == null
+        ? routeKey
+        : Math.max(shard.getStartKey(), RouteKeys.getQueueStart(RouteKeys.getQueueId(routeKey)));
   }
 
   private SessionId createSenderId(long routeKey) {
@@ -110,7 +112,13 @@ final class IdempotentBatcher {
           break;
         }
         Attempt attempt = takeAttempt();
-        if (!attempt.isEnded()) {
+        if (attempt.isEnded()) {
+          continue;
+        }
+        if (findStartKey(attempt) != startKey) {
+          // The shard has split, and would refuse the whole request because of this attempt.
+          IdempotentBatcher.this.addAttempt(attempt);
+        } else {
           batch.add(attempt);
           messages.addAll(attempt.getMessages());
           sizeBytes += attemptBytes;

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /**
  * Compares idempotent sends with a producer's, and a topic with as many outputs. Workers consume
@@ -59,8 +60,8 @@ final class SendBenchmark {
   private void runBenchmark(int messageCount, byte[] body) throws InterruptedException {
     createQueues();
     ThreadLocalRandom.current().nextBytes(body);
-    startWorker(input);
-    subscribers.forEach(this::startWorker);
+    List<Worker> workers =
+        Stream.concat(Stream.of(input), subscribers.stream()).map(this::startWorker).toList();
     long startNanos = System.nanoTime();
     try (Producer producer = client.openProducer()) {
       for (int index = 0; index < messageCount && firstFailure.get() == null; index++) {
@@ -78,6 +79,7 @@ final class SendBenchmark {
     if (firstFailure.get() != null) {
       throw new IllegalStateException("a send or commit failed", firstFailure.get());
     }
+    workers.forEach(Worker::close);
     verifyAndDeleteQueue(input, messageCount);
     subscribers.forEach(queue -> verifyAndDeleteQueue(queue, messageCount));
     System.out.printf("%s: %.0f sends/s%n", mode, messageCount / seconds);
