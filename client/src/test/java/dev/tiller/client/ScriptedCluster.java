@@ -8,6 +8,7 @@ import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.RequestType;
 import dev.tiller.protocol.routing.RouterSettings;
@@ -256,7 +257,7 @@ final class ScriptedCluster {
   }
 
   private Routing createRouting() {
-    Routing.Builder routing = Routing.newBuilder();
+    Routing.Builder routing = Routing.newBuilder().setFeatureLevel(FeatureLevel.MAX);
     routing.addBrokersBuilder().setBrokerId(1).setAddress(ADDRESS);
     shardIdsByStartKey.forEach(
         (startKey, shardId) ->

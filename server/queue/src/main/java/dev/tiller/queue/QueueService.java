@@ -14,6 +14,7 @@ import dev.tiller.queue.producer.ProducerBacklog;
 import dev.tiller.queue.producer.SendScheduler;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.QueueDependencies;
+import dev.tiller.queue.runtime.RowFilter;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -45,6 +46,7 @@ public final class QueueService implements ShardService {
   private record WaitingCall(Call call, long deadlineMs) {}
 
   private final ShardRuntime runtime;
+  private final RowFilter idempotencyFilter;
   private final SendScheduler sendScheduler;
   private final ProducerBacklog producerBacklog;
   private final LoadSampler loadSampler = new LoadSampler();
@@ -63,6 +65,7 @@ public final class QueueService implements ShardService {
   /** Creates the service and starts its recovery. */
   public QueueService(ShardContext context, QueueDependencies dependencies) {
     runtime = new ShardRuntime(context, dependencies);
+    idempotencyFilter = dependencies.memory().idempotencyFilter();
     expiryTimer = runtime.createTimer(this::expireWaitingCalls);
     producerBacklog = new ProducerBacklog(runtime.loop::getMonotonicMs);
     sendScheduler =
@@ -195,7 +198,7 @@ public final class QueueService implements ShardService {
       drainWaitingCalls(rolledBackShard::handleCall);
       return;
     }
-    QueueShard newShard = new QueueShard(runtime, metadata, loadSampler);
+    QueueShard newShard = new QueueShard(runtime, metadata, loadSampler, idempotencyFilter);
     shard = newShard;
     newShard.getCatalogBarrier().awaitCatalog(() -> newShard.recoverState(this::onRecovered));
   }

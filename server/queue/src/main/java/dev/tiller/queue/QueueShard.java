@@ -58,6 +58,7 @@ import dev.tiller.queue.quota.QuotaTracker;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.RowFilter;
 import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -95,7 +96,11 @@ final class QueueShard implements KeyListener {
   private final List<ShardComponent> components = new ArrayList<>();
   private final RequestHandlers handlers;
 
-  QueueShard(ShardRuntime runtime, ShardMetadata metadata, LoadSampler loadSampler) {
+  QueueShard(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      LoadSampler loadSampler,
+      RowFilter idempotencyFilter) {
     this.runtime = runtime;
     this.metadata = metadata;
     catalogBarrier = new CatalogBarrier(runtime, metadata);
@@ -119,7 +124,15 @@ final class QueueShard implements KeyListener {
     RecordTrimmer recordTrimmer = new RecordTrimmer(runtime, metadata);
     idempotentSends =
         new IdempotentSendHandler(
-            runtime, metadata, writer, admission, recordTrimmer, topics, keys.getQueues(), outbox);
+            runtime,
+            metadata,
+            writer,
+            admission,
+            recordTrimmer,
+            topics,
+            keys.getQueues(),
+            outbox,
+            idempotencyFilter);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());

@@ -24,6 +24,7 @@ import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.IdempotencyRecordRow;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RowFilter;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.topic.TopicExpander;
@@ -57,7 +58,8 @@ public final class IdempotentSendHandler {
       RecordTrimmer trimmer,
       TopicExpander topics,
       QueueTable queues,
-      Outbox outbox) {
+      Outbox outbox,
+      RowFilter filter) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.writer = writer;
@@ -66,7 +68,7 @@ public final class IdempotentSendHandler {
     this.topics = topics;
     this.queues = queues;
     this.outbox = outbox;
-    records = new RecordCache(runtime.store);
+    records = new RecordCache(runtime, filter);
   }
 
   /** Handles a send, and runs {@code onReleased} once its messages have left memory. */

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.rows.IdempotencyRecordRow;
+import dev.tiller.queue.runtime.AbsentRowDetector;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.RowFilter;
+import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import java.util.ArrayList;
@@ -25,8 +28,8 @@ final class RecordCache {
     @Nullable IdempotencyRecordRow row;
     private int pinCount;
 
-    /** Null once the row has been read. */
-    private @Nullable List<DependentTask> waiters = new ArrayList<>(1);
+    /** Null unless the row is being read. */
+    private @Nullable List<DependentTask> waiters;
 
     private Entry(RowKey rowKey) {
       this.rowKey = rowKey;
@@ -41,21 +44,30 @@ final class RecordCache {
   }
 
   private final RowStore store;
+  private final AbsentRowDetector absentRecords;
   private final Map<RowKey, Entry> entries = new HashMap<>();
 
-  RecordCache(RowStore store) {
-    this.store = store;
+  RecordCache(ShardRuntime runtime, RowFilter filter) {
+    store = runtime.store;
+    absentRecords =
+        new AbsentRowDetector(
+            store,
+            runtime.range,
+            IdempotencyTables.RECORDS.id(),
+            RecordCache::computeFilterKey,
+            filter,
+            runtime.sizes);
   }
 
   /** Pins a record until {@link #releaseRecord}, and makes {@code task} wait until it is read. */
   Entry acquireRecord(RowKey rowKey, DependentTask task) {
     Entry entry = entries.computeIfAbsent(rowKey, Entry::new);
+    if (entry.pinCount++ == 0) {
+      loadRecord(entry);
+    }
     if (entry.waiters != null) {
       task.addDependency();
       entry.waiters.add(task);
-    }
-    if (entry.pinCount++ == 0) {
-      store.get(rowKey, entry::onRead);
     }
     return entry;
   }
@@ -69,10 +81,31 @@ final class RecordCache {
   /** Adds or replaces an acquired record in the open batch. */
   void writeRecord(Entry entry, IdempotencyRecordRow row) {
     if (entry.row == null) {
+      absentRecords.onRowWritten(computeFilterKey(entry.rowKey));
       store.insert(entry.rowKey, row.toByteString());
     } else {
       store.put(entry.rowKey, row.toByteString());
     }
     entry.row = row;
+  }
+
+  private void loadRecord(Entry entry) {
+    if (absentRecords.isAbsent(entry.rowKey.routeKey(), computeFilterKey(entry.rowKey))) {
+      absentRecords.onAbsentRowRead();
+      return;
+    }
+    entry.waiters = new ArrayList<>(1);
+    store.get(
+        entry.rowKey,
+        value -> {
+          if (value == null) {
+            absentRecords.onAbsentRowRead();
+          }
+          entry.onRead(value);
+        });
+  }
+
+  private static long computeFilterKey(RowKey rowKey) {
+    return Long.rotateLeft(rowKey.routeKey(), Integer.SIZE) ^ rowKey.suffix().hashCode();
   }
 }

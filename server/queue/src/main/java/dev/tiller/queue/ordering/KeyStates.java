@@ -1,6 +1,7 @@
 package dev.tiller.queue.ordering;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.queue.runtime.AbsentRowDetector;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.StateCache;
 import dev.tiller.queue.runtime.Tables;
@@ -19,7 +20,7 @@ public final class KeyStates {
   private final QueueTable queues;
   private final StateCache cache;
   private final int cacheNamespace;
-  private final AbsentStateDetector absentStates;
+  private final AbsentRowDetector absentStates;
   private final Counter cacheMisses;
   private final int maxPrefetchCount;
   private final int maxPrefetchedStateBytes;
@@ -36,7 +37,13 @@ public final class KeyStates {
     cache = runtime.stateCache;
     cacheNamespace = cache.createNamespace();
     absentStates =
-        new AbsentStateDetector(store, runtime.range, runtime.stateFilter, runtime.sizes);
+        new AbsentRowDetector(
+            store,
+            runtime.range,
+            Tables.STATE,
+            RowKey::routeKey,
+            runtime.stateFilter,
+            runtime.sizes);
     cacheMisses = runtime.metrics.stateCacheMisses;
     maxPrefetchCount = runtime.sizes.pageRows();
     maxPrefetchedStateBytes = runtime.sizes.pageBytes() / maxPrefetchCount;
@@ -53,8 +60,8 @@ public final class KeyStates {
       foundState = lookup == RowLookup.FOUND ? cache.getFoundState() : null;
       return true;
     }
-    if (absentStates.isAbsent(entry.routeKey)) {
-      absentStates.onAbsentStateRead();
+    if (absentStates.isAbsent(entry.routeKey, entry.routeKey)) {
+      absentStates.onAbsentRowRead();
       return true;
     }
     entry.beginLookup(store, Tables.STATE);
@@ -111,7 +118,7 @@ public final class KeyStates {
       store.beginValue();
       writer.writeBytes(state);
       store.endPut();
-      absentStates.onStateWritten(entry.routeKey);
+      absentStates.onRowWritten(entry.routeKey);
       recordStateSize(entry.queue, state.getLength());
     }
     if (entry.lease != null) {
@@ -152,7 +159,7 @@ public final class KeyStates {
         cache.putState(cacheNamespace, entry.routeKey, entry.key, bytes);
       }
       if (state == null) {
-        absentStates.onAbsentStateRead();
+        absentStates.onAbsentRowRead();
       }
       if (callback != null) {
         callback.onRead(state);

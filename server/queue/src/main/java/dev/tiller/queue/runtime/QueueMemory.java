@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param subscriptions the subscriptions of workers, in addition to the other uses
  * @param stateCache this loop's own cache
  * @param stateFilter this loop's own filter
+ * @param idempotencyFilter this loop's own filter; once used, they take half of {@code sessions}
  */
 public record QueueMemory(
     MemoryBudget pinned,
@@ -26,7 +27,8 @@ public record QueueMemory(
     MemoryBudget sessions,
     MemoryPool subscriptions,
     StateCache stateCache,
-    StateFilter stateFilter) {
+    RowFilter stateFilter,
+    RowFilter idempotencyFilter) {
 
   /** Twice the size of the largest subscription. */
   private static final long MIN_SUBSCRIPTION_BYTES = 64 << 20;
@@ -77,7 +79,8 @@ public record QueueMemory(
                     sessions,
                     subscriptions,
                     cache,
-                    new StateFilter(filterBytes)))
+                    new RowFilter(filterBytes, null),
+                    new RowFilter(2 * filterBytes, sessions.openAccount())))
         .toList();
   }
 }

@@ -52,7 +52,7 @@ public final class ShardRuntime {
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
-  public final StateFilter stateFilter;
+  public final RowFilter stateFilter;
   public final MemoryBudget.Account pinnedMemory;
   public final MemoryBudget.Account outboxMemory;
   public final MemoryBudget.Account cachedKeyMemory;

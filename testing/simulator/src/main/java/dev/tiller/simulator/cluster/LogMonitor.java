@@ -3,6 +3,10 @@ package dev.tiller.simulator.cluster;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftMessage;
@@ -17,6 +21,7 @@ import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -46,6 +51,7 @@ public final class LogMonitor {
   private final Scheduler scheduler;
   private final Map<Integer, ObservedLog> logs = new HashMap<>();
   private final Set<Integer> deletedQueueIds = new HashSet<>();
+  private final Map<Integer, Integer> maxCopyCountsByTopic = new HashMap<>();
   private long maxRequestBytes;
 
   /** Starts to observe the network of {@code cluster}. */
@@ -63,8 +69,29 @@ public final class LogMonitor {
     deletedQueueIds.add(queueId);
   }
 
+  /** Counts each later message for a topic as {@code maxSubscriptionCount} messages. */
+  public void recordTopic(int topicId, int maxSubscriptionCount) {
+    maxCopyCountsByTopic.put(topicId, maxSubscriptionCount);
+  }
+
   private void recordRequest(SentRequest request) {
-    maxRequestBytes = Math.max(maxRequestBytes, request.body().getSizeBytes());
+    maxRequestBytes =
+        Math.max(maxRequestBytes, request.body().getSizeBytes() + countCopyBytes(request.body()));
+  }
+
+  /** Returns the size of the copies beyond the first that topics make of a request's messages. */
+  private long countCopyBytes(RequestBody body) {
+    List<MessageView> messages =
+        body instanceof SendView send
+            ? send.messages()
+            : body instanceof CommitView commit ? commit.outputs() : List.of();
+    long sizeBytes = 0;
+    for (MessageView message : messages) {
+      int copyCount =
+          maxCopyCountsByTopic.getOrDefault(RouteKeys.getQueueId(message.routeKey()), 1);
+      sizeBytes += (copyCount - 1L) * message.getSizeBytes();
+    }
+    return sizeBytes;
   }
 
   private void checkFrame(PeerFrame frame) {

@@ -13,6 +13,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.simulator.cluster.LogMonitor;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -42,6 +43,7 @@ final class TopicActor implements DrainedActor {
   private static final String TOPIC = "events";
   private static final String DELETED_QUEUE = "subscriber-deleted";
   private static final Map<String, String> EVEN_HEADERS = Map.of("parity", "even");
+  private static final int MAX_SUBSCRIPTION_COUNT = 4;
   private static final int KEY_COUNT = 3;
   private static final int MAX_STEP_GAP_MS = 300;
 
@@ -76,6 +78,7 @@ final class TopicActor implements DrainedActor {
   }
 
   private final Traffic traffic;
+  private final LogMonitor monitor;
   private final Scheduler scheduler;
   private final TillerClient client;
   private final Producer producer;
@@ -91,8 +94,9 @@ final class TopicActor implements DrainedActor {
 
   private int subscriptionChangeCount;
 
-  TopicActor(Traffic traffic, TillerClient client, AdminClient admin) {
+  TopicActor(Traffic traffic, LogMonitor monitor, TillerClient client, AdminClient admin) {
     this.traffic = traffic;
+    this.monitor = monitor;
     this.client = client;
     this.admin = admin;
     scheduler = traffic.getScheduler();
@@ -146,7 +150,8 @@ final class TopicActor implements DrainedActor {
     }
     return topics
         .putTopic(TOPIC, Duration.ofSeconds(1))
-        .thenCompose(topic -> topics.putSubscription(TOPIC, ALL_QUEUE))
+        .thenAccept(topic -> monitor.recordTopic(topic.id(), MAX_SUBSCRIPTION_COUNT))
+        .thenCompose(unused -> topics.putSubscription(TOPIC, ALL_QUEUE))
         .thenCompose(topic -> topics.putSubscription(TOPIC, EVEN_QUEUE, EVEN_HEADERS))
         .thenRun(this::startTraffic);
   }

@@ -77,7 +77,8 @@ public final class Workload {
       new DeletionActor(cluster, traffic, monitor, createOperatorClient()).startSteps();
     }
     startSometimes(() -> new IdempotentActor(traffic, List.of(client, createOperatorClient())));
-    startSometimes(() -> new TopicActor(traffic, createOperatorClient(), client.getAdminClient()));
+    startSometimes(
+        () -> new TopicActor(traffic, monitor, createOperatorClient(), client.getAdminClient()));
     startSometimes(() -> new TimerActor(cluster, traffic));
     startSometimes(() -> new QuotaActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));

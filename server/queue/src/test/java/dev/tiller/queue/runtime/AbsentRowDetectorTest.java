@@ -1,12 +1,8 @@
-package dev.tiller.queue.ordering;
+package dev.tiller.queue.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.queue.runtime.QueueMemory;
-import dev.tiller.queue.runtime.QueueServiceSettings;
-import dev.tiller.queue.runtime.StateFilter;
-import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.InMemoryRowStore;
@@ -16,16 +12,21 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class AbsentStateDetectorTest {
+class AbsentRowDetectorTest {
   private static final long KEY_WITH_STATE = 1;
   private static final long KEY_WITHOUT_STATE = 2;
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final InMemoryRowStore store = new InMemoryRowStore(loop, new TreeMap<>());
-  private final StateFilter filter = QueueMemory.createForLoops(10_000, 1).get(0).stateFilter();
-  private final AbsentStateDetector detector =
-      new AbsentStateDetector(
-          store, new KeyRange(0, 1000), filter, QueueServiceSettings.DEFAULT.sizes());
+  private final RowFilter filter = QueueMemory.createForLoops(10_000, 1).get(0).stateFilter();
+  private final AbsentRowDetector detector =
+      new AbsentRowDetector(
+          store,
+          new KeyRange(0, 1000),
+          Tables.STATE,
+          RowKey::routeKey,
+          filter,
+          QueueServiceSettings.DEFAULT.sizes());
 
   @AfterEach
   void stopStore() {
@@ -38,25 +39,25 @@ class AbsentStateDetectorTest {
     writeState();
     clearFilter();
 
-    detector.onAbsentStateRead();
+    detector.onAbsentRowRead();
     loop.runUntilIdle();
     store.setCommitsPaused(false);
     loop.runUntilIdle();
 
-    assertThat(detector.isAbsent(KEY_WITH_STATE)).isFalse();
-    assertThat(detector.isAbsent(KEY_WITHOUT_STATE)).isTrue();
+    assertThat(detector.isAbsent(KEY_WITH_STATE, KEY_WITH_STATE)).isFalse();
+    assertThat(detector.isAbsent(KEY_WITHOUT_STATE, KEY_WITHOUT_STATE)).isTrue();
   }
 
   @Test
   void scanProvesNothingOnceAnotherShardHasClearedTheFilter() {
     writeState();
-    detector.onAbsentStateRead();
+    detector.onAbsentRowRead();
     loop.runUntilIdle();
-    assertThat(detector.isAbsent(KEY_WITHOUT_STATE)).isTrue();
+    assertThat(detector.isAbsent(KEY_WITHOUT_STATE, KEY_WITHOUT_STATE)).isTrue();
 
     clearFilter();
 
-    assertThat(detector.isAbsent(KEY_WITH_STATE)).isFalse();
+    assertThat(detector.isAbsent(KEY_WITH_STATE, KEY_WITH_STATE)).isFalse();
   }
 
   @Test
@@ -66,7 +67,7 @@ class AbsentStateDetectorTest {
     }
 
     for (int count = 0; count < 10_000; count++) {
-      detector.onAbsentStateRead();
+      detector.onAbsentRowRead();
       loop.runUntilIdle();
     }
 
@@ -76,7 +77,7 @@ class AbsentStateDetectorTest {
 
   private void writeState() {
     store.put(RowKey.of(Tables.STATE, KEY_WITH_STATE), ByteString.EMPTY);
-    detector.onStateWritten(KEY_WITH_STATE);
+    detector.onRowWritten(KEY_WITH_STATE);
   }
 
   private void clearFilter() {

@@ -1,22 +1,20 @@
-package dev.tiller.queue.ordering;
+package dev.tiller.queue.runtime;
 
-import dev.tiller.queue.runtime.QueueServiceSettings;
-import dev.tiller.queue.runtime.StateFilter;
-import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ScanResult;
+import java.util.function.ToLongFunction;
 
 /**
- * Proves without a read that a key has no state, for one period of leadership.
+ * Proves without a read that a row of one table does not exist, for one period of leadership.
  *
- * <p>Every written state enters the loop's {@link StateFilter}, and a scan adds the stored ones, so
- * the filter is complete below the scan's cursor. Only cache misses for absent states advance the
- * scan, each by about the work of a point read. A shard whose keys all have a state never scans.
+ * <p>Every written row enters the loop's {@link RowFilter}, and a scan adds the stored ones, so the
+ * filter is complete below the scan's cursor. Only lookups of absent rows advance the scan, each by
+ * about the work of a point read. A shard that finds all the rows that it looks up never scans.
  */
-final class AbsentStateDetector {
+public final class AbsentRowDetector {
   /** A point read costs about as much as this many rows of a scan. */
   private static final int ROWS_PER_READ = 16;
 
@@ -24,7 +22,8 @@ final class AbsentStateDetector {
   private static final int MAX_SLOWDOWN = 1024;
 
   private final RowStore store;
-  private final StateFilter filter;
+  private final ToLongFunction<RowKey> filterKeys;
+  private final RowFilter filter;
   private final QueueServiceSettings.Sizes sizes;
   private final RowKey startKey;
   private final RowKey endKey;
@@ -39,29 +38,37 @@ final class AbsentStateDetector {
   private long rowsUntilPage;
   private boolean scanning;
 
-  AbsentStateDetector(
-      RowStore store, KeyRange range, StateFilter filter, QueueServiceSettings.Sizes sizes) {
+  /** Creates a detector for which {@code filterKeys} maps a row to its key in {@code filter}. */
+  public AbsentRowDetector(
+      RowStore store,
+      KeyRange range,
+      int table,
+      ToLongFunction<RowKey> filterKeys,
+      RowFilter filter,
+      QueueServiceSettings.Sizes sizes) {
+    this.filterKeys = filterKeys;
     this.store = store;
     this.filter = filter;
     this.sizes = sizes;
-    startKey = RowKey.of(Tables.STATE, range.start());
-    endKey = RowKey.of(Tables.STATE, range.end());
+    startKey = RowKey.of(table, range.start());
+    endKey = RowKey.of(table, range.end());
     cursor = endKey;
   }
 
-  /** Returns true only if no key with {@code routeKey} has a state, committed or not. */
-  boolean isAbsent(long routeKey) {
+  /** Returns true only if no row has these keys, committed or not. */
+  public boolean isAbsent(long routeKey, long filterKey) {
     return routeKey < cursor.routeKey()
         && generation == filter.getGeneration()
-        && !filter.mayContainKey(routeKey);
+        && !filter.mayContainKey(filterKey);
   }
 
-  void onStateWritten(long routeKey) {
-    filter.addKey(routeKey);
+  /** Records a write to the open batch. */
+  public void onRowWritten(long filterKey) {
+    filter.addKey(filterKey);
   }
 
-  /** Records a cache miss for a key without a state. */
-  void onAbsentStateRead() {
+  /** Records the lookup of an absent row. */
+  public void onAbsentRowRead() {
     rowsUntilPage -= ROWS_PER_READ;
     if (scanning || rowsUntilPage > 0) {
       return;
@@ -87,7 +94,7 @@ final class AbsentStateDetector {
 
   private void onPageScanned(ScanResult page) {
     for (Row row : page.rows()) {
-      filter.addKey(row.key().routeKey());
+      filter.addKey(filterKeys.applyAsLong(row.key()));
     }
     RowKey nextKey = page.nextKey();
     cursor = nextKey == null ? endKey : nextKey;

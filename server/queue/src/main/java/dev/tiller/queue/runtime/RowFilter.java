@@ -1,13 +1,14 @@
 package dev.tiller.queue.runtime;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A Bloom filter of the route keys that have a state, shared by the shards of one loop. The bits of
- * a key are in one word, so an operation costs one cache miss. Deleted states stay in the filter
- * until it is cleared. Memory is allocated on first use. Owned by that loop.
+ * A Bloom filter of the rows of one table, shared by the shards of one loop. The bits of a row are
+ * in one word, so an operation costs one cache miss. Deleted rows stay in the filter until it is
+ * cleared. Memory is allocated on first use. Owned by that loop.
  */
-public final class StateFilter {
+public final class RowFilter {
   private static final int MAX_WORD_COUNT = 1 << 24;
   private static final int BIT_INDEX_BITS = 6;
 
@@ -16,25 +17,33 @@ public final class StateFilter {
   private long setBitCount;
   private long generation;
 
-  StateFilter(long capacityBytes) {
+  /** Is charged for the words at their first allocation, and then null. */
+  private MemoryBudget.@Nullable Account account;
+
+  RowFilter(long capacityBytes, MemoryBudget.@Nullable Account account) {
+    this.account = account;
     wordCount = (int) Math.max(1, Math.min(MAX_WORD_COUNT, capacityBytes / Long.BYTES));
   }
 
-  /** Adds {@code routeKey} to the current generation. */
-  public void addKey(long routeKey) {
+  /** Adds {@code filterKey} to the current generation. */
+  public void addKey(long filterKey) {
     if (words.length == 0) {
       words = new long[wordCount];
+      if (account != null) {
+        account.addBytes((long) wordCount * Long.BYTES);
+        account = null;
+      }
     }
-    long hash = HashCommon.murmurHash3(routeKey);
+    long hash = HashCommon.murmurHash3(filterKey);
     int index = getWordIndex(hash);
     long newBits = getBitMask(hash) & ~words[index];
     words[index] |= newBits;
     setBitCount += Long.bitCount(newBits);
   }
 
-  /** Returns false only if {@code routeKey} has not been added in the current generation. */
-  public boolean mayContainKey(long routeKey) {
-    long hash = HashCommon.murmurHash3(routeKey);
+  /** Returns false only if {@code filterKey} has not been added in the current generation. */
+  public boolean mayContainKey(long filterKey) {
+    long hash = HashCommon.murmurHash3(filterKey);
     return words.length > 0 && (getBitMask(hash) & ~words[getWordIndex(hash)]) == 0;
   }
 
