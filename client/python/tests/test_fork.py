@@ -1,10 +1,13 @@
 """A client that a child process inherits through fork."""
 
 import multiprocessing
+import os
 import unittest
 from collections.abc import Callable
 from functools import partial
+from http.client import HTTPConnection
 from itertools import count
+from unittest import mock
 
 import tiller
 from mock_broker import TIMEOUT_S, MockBroker, wait_until
@@ -25,6 +28,39 @@ class ForkTest(unittest.TestCase):
         for child in children:
             child.join(TIMEOUT_S)
             self.assertEqual(child.exitcode, 0)
+
+    def check_fork_during_read(self, method_name: str) -> None:
+        """Forks after a method of the connection, so that both processes continue one call.
+
+        The greenlets of gevent do the same. The child runs first.
+        """
+        self.broker.routes["state"] = lambda request: {"state": "value"}
+        method = getattr(HTTPConnection, method_name)
+        parent_id = os.getpid()
+        child_statuses: list[int] = []
+
+        def call_and_fork(*arguments: object) -> None:
+            method(*arguments)
+            if os.getpid() == parent_id and not child_statuses and (child_id := os.fork()):
+                child_statuses.append(os.waitpid(child_id, 0)[1])
+
+        state = None
+        try:
+            with mock.patch.object(HTTPConnection, method_name, call_and_fork):
+                state = self.client.read_state("queue", "key")
+        finally:
+            if os.getpid() != parent_id:
+                os._exit(0 if state is None else 1)
+
+        self.assertEqual(child_statuses, [0])
+        self.assertEqual(state, b"value")
+        self.assertEqual(len(self.broker.list_bodies("state")), 1)
+
+    def test_call_that_continues_in_a_child_does_not_send_the_parents_request(self) -> None:
+        self.check_fork_during_read("connect")
+
+    def test_call_that_continues_in_a_child_does_not_read_the_parents_response(self) -> None:
+        self.check_fork_during_read("request")
 
     def test_each_child_reads_the_state_of_its_own_key(self) -> None:
         self.broker.routes["state"] = lambda request: {"state": request.path.split("/")[-2]}

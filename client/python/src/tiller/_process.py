@@ -1,10 +1,15 @@
 """Values that a forked process must not share with its parent."""
 
 import os
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from socket import socket
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
+
+_active_sockets: set[socket] = set()
 
 
 class ProcessLocal(Generic[T]):
@@ -24,3 +29,27 @@ class ProcessLocal(Generic[T]):
             inherited = list(self._values.values())[-1]
             self._values.setdefault(process_id, self._replace_value(inherited))
         return self._values[process_id]
+
+
+@contextmanager
+def disconnect_at_fork(active_socket: socket) -> Iterator[None]:
+    """Makes all I/O on `active_socket` fail in a child that is forked during the block."""
+    _active_sockets.add(active_socket)
+    try:
+        yield
+    finally:
+        _active_sockets.discard(active_socket)
+
+
+def _disconnect_active_sockets() -> None:
+    """Replaces their descriptors. Closing a socket would keep the one that its response reads."""
+    while _active_sockets:
+        if (descriptor := _active_sockets.pop().fileno()) >= 0:
+            read_descriptor, write_descriptor = os.pipe()
+            os.dup2(read_descriptor, descriptor, inheritable=False)
+            os.close(read_descriptor)
+            os.close(write_descriptor)
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_disconnect_active_sockets)

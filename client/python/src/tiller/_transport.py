@@ -27,6 +27,7 @@ from ._errors import (
     mark_unconfirmed,
 )
 from ._messages import JsonObject
+from ._process import disconnect_at_fork
 
 CLUSTER_HEADER = "Tiller-Cluster-Id"
 MAX_REQUEST_BYTES = 32 << 20
@@ -196,8 +197,7 @@ class Transport:
     def _send_with_failover(
         self, index: int, method: str, path: str, body: bytes, timeout: float
     ) -> JsonObject:
-        if self.is_inherited():
-            raise NotSentError("INVALID_REQUEST", "the request belongs to the parent process")
+        self._check_process()
         if len(body) > MAX_REQUEST_BYTES:
             detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
             raise NotSentError("TOO_LARGE", detail)
@@ -209,6 +209,10 @@ class Transport:
         except Exception as error:
             raise TillerError("OUTCOME_UNKNOWN", format_error(error)) from error
 
+    def _check_process(self) -> None:
+        if self.is_inherited():
+            raise NotSentError("INVALID_REQUEST", "the request belongs to the parent process")
+
     def _fail_over(self, index: int, error: TillerError) -> None:
         """Selects the successor of broker `index` if another broker may avoid `error`."""
         if get_refusal(error).code in RETRIABLE_CODES and self._pool_index == index:
@@ -218,10 +222,13 @@ class Transport:
         self, pool: ConnectionPool, method: str, path: str, body: bytes, timeout: float
     ) -> JsonObject:
         connection = pool.acquire_connection(timeout)
+        # Another greenlet can fork while this one acquires the connection.
+        self._check_process()
         try:
-            connection.request(method, pool.path_prefix + path, body, self._headers.copy())
-            response = connection.getresponse()
-            content = response.read()
+            with disconnect_at_fork(connection.sock):
+                connection.request(method, pool.path_prefix + path, body, self._headers.copy())
+                response = connection.getresponse()
+                content = response.read()
         except (OSError, HTTPException) as error:
             connection.close()
             detail = f"no response from {pool.url}: {error!r}"
