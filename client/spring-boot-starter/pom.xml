@@ -18,9 +18,8 @@
   <dependencies>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-client-core</artifactId>
+      <artifactId>tiller-client</artifactId>
       <version>${project.version}</version>
-      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.springframework.boot</groupId>
@@ -39,7 +38,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-junit-core</artifactId>
+      <artifactId>tiller-junit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
