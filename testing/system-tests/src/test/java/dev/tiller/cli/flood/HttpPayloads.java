@@ -75,6 +75,7 @@ final class HttpPayloads {
     SMALL_ROUTES.forEach(route -> builder.addRequest(route, ""));
     builder.addWrites(client, data);
     builder.addReads();
+    builder.addSqsRequests();
     return builder.payloads;
   }
 
@@ -177,11 +178,39 @@ final class HttpPayloads {
     addRequest("GET /v1/queues/{queue}/states?limit=10000", "");
   }
 
+  private void addSqsRequests() {
+    String largestBody = "'MessageBody':'" + "x".repeat(Limits.MAX_BODY_BYTES) + "'";
+    addSqsRequest("SendMessage", FloodData.SINK, largestBody);
+    addSqsRequest(
+        "SendMessageBatch",
+        FloodData.SINK,
+        "'Entries':" + formatArray(30, "{" + largestBody + "}"));
+    addSqsRequest("UntagQueue", FloodData.SINK, "'TagKeys':" + formatArray(5_000_000, "{}"));
+    for (String queue : FloodData.FILLED_QUEUES) {
+      addSqsRequest(
+          "ReceiveMessage",
+          queue,
+          "'MaxNumberOfMessages':10,'VisibilityTimeout':1,'MessageAttributeNames':['All']");
+    }
+  }
+
+  private void addSqsRequest(String action, String queue, String fields) {
+    addRequest(
+        "POST /",
+        "X-Amz-Target: AmazonSQS." + action + "\r\n",
+        "{'QueueUrl':'%s',%s}".formatted(queue, fields));
+  }
+
   private void addRequest(String route, String body) {
+    addRequest(route, "", body);
+  }
+
+  private void addRequest(String route, String headerLines, String body) {
     String request =
-        "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+        "%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
             .formatted(
                 PARAMETER.matcher(route).replaceAll(match -> parameters.get(match.group(1))),
+                headerLines,
                 body.length(),
                 body.replace('\'', '"'));
     // The replies of static routes fill a socket only if their requests are pipelined.
