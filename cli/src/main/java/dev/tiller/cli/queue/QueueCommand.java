@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       CatalogCommands.CreateCommand.class,
       CatalogCommands.UpdateCommand.class,
+      ApplyCommand.class,
       ListCommand.class,
       InspectionCommands.ShowCommand.class,
       InspectionCommands.PeekCommand.class,

@@ -74,7 +74,7 @@ public record QueueOptions(
   }
 
   /** Returns a copy that sets {@code deadLetterQueue}. */
-  public QueueOptions withDeadLetterQueue(String deadLetterQueue) {
+  public QueueOptions withDeadLetterQueue(@Nullable String deadLetterQueue) {
     return copyWith(draft -> draft.deadLetterQueue = deadLetterQueue);
   }
 

@@ -17,6 +17,7 @@ import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonOutput;
+import dev.tiller.gateway.json.SettingsJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +106,7 @@ public final class AdminApi {
   }
 
   private static CompletableFuture<?> putQueue(ApiRequest request) throws IOException {
-    QueueOptions options = request.parseBody(RequestBodies::parseQueueOptions);
+    QueueOptions options = request.parseBody(SettingsJson::parseQueue).settings();
     AdminClient admin = getAdmin(request);
     String queue = getQueue(request);
     return request

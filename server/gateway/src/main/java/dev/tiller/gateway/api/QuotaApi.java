@@ -8,8 +8,8 @@ import dev.tiller.client.admin.QuotaAdmin;
 import dev.tiller.client.admin.QuotaLimits;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
-import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.JsonOutput;
+import dev.tiller.gateway.json.SettingsJson;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,7 @@ public final class QuotaApi {
   }
 
   private static CompletableFuture<?> setQuota(ApiRequest request) throws IOException {
-    QuotaLimits limits = request.parseBody(QuotaApi::parseLimits);
+    QuotaLimits limits = request.parseBody(SettingsJson::parseQuota).settings();
     return request
         .startGuardedWrite(
             () -> getAdmin(request).setQuota(request.getPathParameter("prefix"), limits))
@@ -46,22 +46,5 @@ public final class QuotaApi {
     request.requireEmptyBody();
     return request.startGuardedWrite(
         () -> getAdmin(request).deleteQuota(request.getPathParameter("prefix")));
-  }
-
-  private static QuotaLimits parseLimits(JsonInput input) throws IOException {
-    Long maxBytes = null;
-    Integer maxQueues = null;
-    Integer maxSendRate = null;
-    for (String field = input.readNonNullFieldName();
-        field != null;
-        field = input.readNonNullFieldName()) {
-      switch (field) {
-        case "max_bytes" -> maxBytes = input.readLong();
-        case "max_queues" -> maxQueues = input.readInt();
-        case "max_sends_per_s" -> maxSendRate = input.readInt();
-        default -> throw input.createUnknownFieldError("max_bytes, max_queues, max_sends_per_s");
-      }
-    }
-    return new QuotaLimits(maxBytes, maxQueues, maxSendRate);
   }
 }

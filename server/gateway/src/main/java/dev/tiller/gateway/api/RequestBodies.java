@@ -4,7 +4,6 @@ import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TimerChange;
-import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.protocol.Limits;
@@ -279,37 +278,6 @@ final class RequestBodies {
             case "max_messages" -> options.withMaxCount(input.readLong());
             case "cursor" -> options.withCursor(input.readText());
             default -> throw input.createUnknownFieldError("target_queue, max_messages, cursor");
-          };
-    }
-    return options;
-  }
-
-  static QueueOptions parseQueueOptions(JsonInput input) throws IOException {
-    QueueOptions options = QueueOptions.DEFAULT;
-    for (String field = input.readNonNullFieldName();
-        field != null;
-        field = input.readNonNullFieldName()) {
-      options =
-          switch (field) {
-            case "lease_ms" -> options.withLeaseDuration(input.readMilliseconds());
-            case "max_attempts" -> options.withMaxAttempts(input.readInt());
-            case "retry_backoff_ms" -> options.withRetryBackoff(input.readMilliseconds());
-            case "max_retry_backoff_ms" -> options.withMaxRetryBackoff(input.readMilliseconds());
-            case "max_hold_ms" -> options.withMaxHoldTime(input.readMilliseconds());
-            case "message_ttl_ms" -> options.withMessageTtl(input.readMilliseconds());
-            case "max_deliveries_per_s" -> options.withMaxDeliveryRate(input.readInt());
-            case "state_ttl_ms" -> options.withStateTtl(input.readMilliseconds());
-            case "idempotency_window_ms" -> options.withIdempotencyWindow(input.readMilliseconds());
-            case "deletion_protection" -> options.withDeletionProtection(input.readBoolean());
-            case "max_depth" -> options.withMaxDepth(input.readLong());
-            case "dead_letter_queue" -> options.withDeadLetterQueue(input.readText());
-            case "expected_sends_per_s" -> options.withExpectedRate(input.readInt());
-            default ->
-                throw input.createUnknownFieldError(
-                    "lease_ms, max_attempts, retry_backoff_ms, max_retry_backoff_ms, max_hold_ms,"
-                        + " max_depth, dead_letter_queue, expected_sends_per_s, state_ttl_ms,"
-                        + " deletion_protection, idempotency_window_ms, message_ttl_ms,"
-                        + " max_deliveries_per_s");
           };
     }
     return options;

@@ -210,6 +210,13 @@ public final class JsonInput {
     return objectCount;
   }
 
+  /** Skips a value that must not be an object or an array. */
+  public void skipScalar() throws IOException {
+    if (!parser.currentToken().isScalarValue()) {
+      throw createError("\"" + parser.currentName() + "\" must be a string, number or boolean");
+    }
+  }
+
   /** Reads one object. */
   public <T> T readObject(ObjectParser<T> fieldParser) throws IOException {
     requireToken(JsonToken.START_OBJECT, "an object");

@@ -1,0 +1,203 @@
+package dev.tiller.cli.queue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QuotaInfo;
+import dev.tiller.client.admin.QuotaLimits;
+import dev.tiller.client.admin.TopicAdmin;
+import dev.tiller.client.admin.TopicInfo;
+import dev.tiller.gateway.json.JsonOutput;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a {@link CatalogFile} with a cluster, which it only reads. */
+final class CatalogPlan {
+  /** {@code from} is null in a new object. */
+  record Difference(@Nullable JsonNode from, JsonNode to) {}
+
+  /** One write. {@code changes} is by the name of the setting. */
+  record Step(
+      String kind,
+      String name,
+      boolean creates,
+      Map<String, Difference> changes,
+      Supplier<CompletableFuture<?>> write) {}
+
+  /** From the names of the Java records' components to the JSON fields that differ from them. */
+  private static final Map<String, String> FIELD_NAMES =
+      Map.of(
+          "lease_duration_ms", "lease_ms",
+          "max_hold_time_ms", "max_hold_ms",
+          "expected_rate", "expected_sends_per_s",
+          "max_delivery_rate", "max_deliveries_per_s",
+          "max_send_rate", "max_sends_per_s");
+
+  private record TopicSettings(@Nullable Duration idempotencyWindow) {}
+
+  private record SubscriptionSettings(Map<String, String> headerEquals) {}
+
+  private final AdminClient admin;
+  private final CatalogFile file;
+  private final List<Step> steps = new ArrayList<>();
+
+  /** The queues that exist once the steps so far have run. */
+  private final Set<String> existingQueues = new HashSet<>();
+
+  private CatalogPlan(AdminClient admin, CatalogFile file) {
+    this.admin = admin;
+    this.file = file;
+  }
+
+  /** Returns the writes in the order in which they must run, or throws for a missing queue. */
+  static List<Step> planSteps(AdminClient admin, CatalogFile file) {
+    CatalogPlan plan = new CatalogPlan(admin, file);
+    plan.planQuotas();
+    plan.planQueues();
+    file.topics().forEach(plan::planTopic);
+    return plan.steps;
+  }
+
+  private void planQuotas() {
+    if (file.quotas().isEmpty()) {
+      return;
+    }
+    Map<String, QuotaInfo> current = new HashMap<>();
+    admin.getQuotaAdmin().listQuotas().join().forEach(quota -> current.put(quota.prefix(), quota));
+    for (Map.Entry<String, QuotaLimits> quota : file.quotas().entrySet()) {
+      addStep(
+          "quota",
+          quota.getKey(),
+          current.get(quota.getKey()),
+          quota.getValue(),
+          () -> admin.getQuotaAdmin().setQuota(quota.getKey(), quota.getValue()));
+    }
+  }
+
+  /** A queue gets its dead-letter queue in a later step if the file has yet to create that. */
+  private void planQueues() {
+    Map<String, QueueInfo> current = new HashMap<>();
+    for (String name : file.queues().keySet()) {
+      QueueInfo queue = findObject(admin.getQueue(name));
+      if (queue != null) {
+        current.put(name, queue);
+        existingQueues.add(name);
+      }
+    }
+    Map<String, String> deferredTargets = new LinkedHashMap<>();
+    file.queues()
+        .forEach(
+            (name, options) -> {
+              String target = Objects.requireNonNullElse(options.deadLetterQueue(), "");
+              if (!target.isEmpty()) {
+                checkQueueKnown(target, "queue \"" + name + "\"");
+                if (!existingQueues.contains(target)) {
+                  deferredTargets.put(name, target);
+                }
+              }
+              addQueueStep(
+                  name,
+                  current.get(name),
+                  deferredTargets.containsKey(name) ? options.withDeadLetterQueue(null) : options);
+              existingQueues.add(name);
+            });
+    deferredTargets.forEach(
+        (name, target) -> {
+          QueueOptions options = QueueOptions.DEFAULT.withDeadLetterQueue(target);
+          QueueInfo queue = current.get(name);
+          addQueueStep(name, queue == null ? QueueOptions.DEFAULT : queue, options);
+        });
+  }
+
+  private void addQueueStep(String name, @Nullable Record current, QueueOptions options) {
+    addStep("queue", name, current, options, () -> admin.putQueue(name, options));
+  }
+
+  private void planTopic(String name, CatalogFile.Topic topic) {
+    TopicAdmin topics = admin.getTopicAdmin();
+    TopicInfo current = findObject(topics.getTopic(name));
+    addStep(
+        "topic",
+        name,
+        current,
+        new TopicSettings(topic.idempotencyWindow()),
+        () -> topics.putTopic(name, topic.idempotencyWindow()));
+    Map<String, TopicInfo.Subscription> subscriptions = new HashMap<>();
+    if (current != null) {
+      current.subscriptions().forEach(existing -> subscriptions.put(existing.queue(), existing));
+    }
+    topic
+        .subscriptions()
+        .forEach(
+            (queue, filter) -> {
+              checkQueueKnown(queue, "topic \"" + name + "\"");
+              addStep(
+                  "subscription",
+                  name + "/" + queue,
+                  subscriptions.get(queue),
+                  new SubscriptionSettings(filter),
+                  () -> topics.putSubscription(name, queue, filter));
+            });
+  }
+
+  private void checkQueueKnown(String queue, String referrer) {
+    if (!existingQueues.contains(queue) && !file.queues().containsKey(queue)) {
+      if (findObject(admin.getQueue(queue)) == null) {
+        throw new IllegalArgumentException(
+            "%s names queue \"%s\", which is neither in the file nor in the cluster"
+                .formatted(referrer, queue));
+      }
+      existingQueues.add(queue);
+    }
+  }
+
+  /** Compares each component of {@code desired} that is not null with that of the same name. */
+  private void addStep(
+      String kind,
+      String name,
+      @Nullable Record current,
+      Record desired,
+      Supplier<CompletableFuture<?>> write) {
+    ObjectNode currentFields = current == null ? null : JsonOutput.toObject(current);
+    Map<String, Difference> changes = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> field : JsonOutput.toObject(desired).properties()) {
+      JsonNode from = currentFields == null ? null : currentFields.get(field.getKey());
+      JsonNode to = field.getValue();
+      boolean staysUnset = from != null && from.isNull() && "".equals(to.textValue());
+      if (!to.isNull() && !to.equals(from) && !staysUnset) {
+        changes.put(
+            FIELD_NAMES.getOrDefault(field.getKey(), field.getKey()), new Difference(from, to));
+      }
+    }
+    if (current == null || !changes.isEmpty()) {
+      steps.add(new Step(kind, name, current == null, changes, write));
+    }
+  }
+
+  private static <T> @Nullable T findObject(CompletableFuture<T> read) {
+    try {
+      return read.join();
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof TillerException refusal
+          && refusal.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
+        return null;
+      }
+      throw exception;
+    }
+  }
+}

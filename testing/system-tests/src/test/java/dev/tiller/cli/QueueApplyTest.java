@@ -1,0 +1,157 @@
+package dev.tiller.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.cli.http.HttpCaller;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Declarative settings: {@code tiller queue apply}, and a PUT of what a GET has returned. */
+class QueueApplyTest {
+  private record Result(int exitCode, String output, String error) {}
+
+  private static LocalCluster cluster;
+  private static HttpCaller http;
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = LocalCluster.builder(1).start();
+    http = HttpCaller.forBroker(cluster.getBroker(0));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void dryRunPrintsWhatTheRunChangesAndASecondRunChangesNothing() throws IOException {
+    String template =
+        """
+        \uFEFF{'topics': [{'name': 'team.events', 'idempotency_window_ms': '1h', 'subscriptions':
+            [{'queue': 'team.orders', 'header_equals': {'port': '%s'}}]}],\r
+         'queues': [{'name': 'team.orders', 'lease_ms': '%s', 'dead_letter_queue': 'team.dead'},
+                    {'name': 'team.dead', 'max_depth': 5, 'dead_letter_queue': null}],
+         'quotas': [{'prefix': 'team.', 'max_sends_per_s': %d}]}
+        """;
+    String catalog = template.formatted("Hamburg", "2m", 100);
+    Result dryRun = applyCatalog(catalog, "--dry-run");
+    assertThat(http.get("/v1/queues/team.dead").status()).isEqualTo(404);
+
+    assertThat(applyCatalog(catalog).output())
+        .isEqualTo(dryRun.output())
+        .contains("create quota team.", "create queue team.orders", "create topic team.events");
+    assertThat(applyCatalog(catalog)).isEqualTo(new Result(0, "", "Changes made: 0\n"));
+    assertThat(http.get("/v1/queues/team.orders").body())
+        .contains("\"lease_ms\":120000", "\"dead_letter_queue\":\"team.dead\"");
+
+    assertThat(applyCatalog(template.formatted("Bremen", "1m", 200)).output().lines())
+        .containsExactly(
+            "update quota team.",
+            "  max_sends_per_s: 100 -> 200",
+            "update queue team.orders",
+            "  lease_ms: 120000 -> 60000",
+            "update subscription team.events/team.orders",
+            "  header_equals: {\"port\":\"Hamburg\"} -> {\"port\":\"Bremen\"}");
+    assertThat(http.get("/v1/topics/team.events").body()).contains("Bremen");
+  }
+
+  @Test
+  void descriptionsOfTheClusterAreAValidFile() throws IOException {
+    applyCatalog(
+        "{'queues': [{'name': 'own.a'}], 'quotas': [{'prefix': 'own.', 'max_queues': 9}],"
+            + " 'topics': [{'name': 'own.t', 'subscriptions': [{'queue': 'own.a'}]}]}");
+    String queue = http.get("/v1/queues/own.a").body();
+    String catalog =
+        "{'queues': [%s], 'topics': [%s], 'quotas': %s}"
+            .formatted(
+                queue,
+                http.get("/v1/topics/own.t").body(),
+                http.get("/v1/quotas").expectSuccess().get("quotas"));
+    assertThat(applyCatalog(catalog)).isEqualTo(new Result(0, "", "Changes made: 0\n"));
+
+    // Each setting of a new queue is reported under the name that the file gives it.
+    assertThat(
+            applyCatalog("{'queues': [%s]}".formatted(queue.replace("own.a", "own.b")))
+                .output()
+                .lines()
+                .skip(1))
+        .hasSizeGreaterThan(10)
+        .allSatisfy(line -> assertThat(queue).contains("\"" + line.strip().split(":")[0] + "\""));
+  }
+
+  @Test
+  void putAcceptsTheOutputOfGet() {
+    http.put("/v1/queues/dead", "").expectSuccess();
+    http.put("/v1/queues/saved", "{'max_attempts': 3}").expectSuccess();
+    String description = http.get("/v1/queues/saved").body();
+    http.sendGuarded("PUT", "/v1/queues/saved", "{'max_attempts': 4, 'dead_letter_queue': 'dead'}")
+        .expectSuccess();
+
+    assertThat(http.sendGuarded("PUT", "/v1/queues/saved", "{'dead_letter_queue': null}").body())
+        .contains("\"dead_letter_queue\":\"dead\"");
+    http.sendGuarded("PUT", "/v1/queues/saved", description).expectSuccess();
+    assertThat(http.get("/v1/queues/saved").body()).isEqualTo(description);
+    assertThat(http.put("/v1/queues/copy", description).body())
+        .contains("\"name\":\"copy\"", "\"max_attempts\":3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'name': 'b', 'lease': 1} | line 2: unknown field "lease"
+          {'name': 'first'} | queue "first" occurs twice
+          {'lease_ms': 100} | a queue has no "name" field
+          {'name': 'a b'} | must have 1 to 200 characters
+          {'name': 'b', 'dead_letter_queue': 'absent'} | "absent", which is neither in the file
+          {'name': | line 2: invalid JSON
+          """)
+  void invalidFileChangesNothing(String secondQueue, String cause) throws IOException {
+    Result result = applyCatalog("{'queues': [{'name': 'first'},\n" + secondQueue + "]}");
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.error()).contains(cause);
+    assertThat(http.get("/v1/queues/first").status()).isEqualTo(404);
+  }
+
+  @Test
+  void refusedChangeIsNamedAfterThoseThatWereMade() throws IOException {
+    Result result =
+        applyCatalog("{'queues': [{'name': 'made'}, {'name': 'short', 'lease_ms': 1}]}", "--json");
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.output())
+        .isEqualTo("{\"action\":\"create\",\"kind\":\"queue\",\"name\":\"made\",\"changes\":{}}\n");
+    assertThat(result.error()).contains("stopped at queue \"short\"", "lease_ms");
+  }
+
+  /** In {@code catalog}, single quotes stand for double quotes. */
+  private Result applyCatalog(String catalog, String... flags) throws IOException {
+    Path file = Files.writeString(directory.resolve("catalog.json"), catalog.replace('\'', '"'));
+    String command =
+        "queue apply %s --bootstrap %s %s"
+            .formatted(file, cluster.getBootstrap(), String.join(" ", flags));
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        Tiller.createCommandLine("queue")
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute(command.split(" "));
+    return new Result(exitCode, output.toString(), error.toString());
+  }
+}
