@@ -61,7 +61,7 @@ final class FramePayloads {
           controller.transfer_leader controller.create_token controller.get_token
           controller.revoke_token controller.list_tokens
           controller.put_quota controller.delete_quota controller.list_quotas controller.usage_report
-          controller.add_token_secret controller.revoke_token_secret
+          controller.add_token_secret controller.revoke_token_secret controller.change_move_task
           shard_admin.describe_key shard_admin.resolve_key shard_admin.purge_queue
           shard_admin.list_producers shard_admin.describe_producer shard_admin.delete_producer
           shard_admin.redrive_messages log_catalog_version
