@@ -54,3 +54,7 @@ Single runs on four cores of a shared machine, with all brokers killed under loa
 
 Of 26 mutations of the rules, the unit tests caught 25 at first. The other one, an incomplete replica that is the newest of a majority, got its test.
 Without the repair of gaps, all three process tests that lose data fail.
+
+**Two faults that only real directories showed.** A model tester found both in the search for queues that only the shards know, which took every queue row as one.
+A topic has such a row, so it was replaced by a queue. A split writes one for the ID that contains its key, even if that ID is unused. The invented queues then raised the last
+queue number so far that the recovered cluster could create no queue. The search now looks up topics too, and needs a stored message or a key's row.

@@ -10,14 +10,19 @@ import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.queue.idempotency.IdempotencyTables;
 import dev.tiller.queue.outbox.OutboxRows;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.replication.store.Records;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Takes the newest metadata that survives, and adds the queues that only the shards know. */
 final class CatalogRepair {
@@ -70,7 +75,9 @@ final class CatalogRepair {
    */
   void addUnknownQueues(ShardLayout layout, ShardPlan shard, RowScanner rows) {
     for (Row row : rows.scanTable(Tables.QUEUE, QueueRowRepair.getStoredRange(shard))) {
-      addQueueIfUnknown(layout, row.key().routeKey());
+      if (isQueueUsed(shard, rows, row)) {
+        addQueueIfUnknown(layout, row.key().routeKey());
+      }
     }
     for (Row row : rows.scanTable(Tables.OUTBOX, shard.range)) {
       addQueueIfUnknown(layout, OutboxRows.parseValue(row.value()).readRouteKey());
@@ -100,6 +107,17 @@ final class CatalogRepair {
         .map(record -> new Row(RecordKeys.getKey(record), record.toByteString()))
         .sorted(Comparator.comparing(Row::key))
         .toList();
+  }
+
+  /** A split writes a row for the ID that contains its key, even if no queue has that ID. */
+  private static boolean isQueueUsed(ShardPlan shard, RowScanner rows, Row queueRow) {
+    long routeKey = queueRow.key().routeKey();
+    long queueEnd = RouteKeys.getQueueEnd(RouteKeys.getQueueId(routeKey));
+    KeyRange range = new KeyRange(routeKey, Math.min(queueEnd, shard.range.end()));
+    return RowCodec.parseRow(QueueRow.parser(), queueRow.value()).getStoredTotal() > 0
+        || IntStream.of(
+                Tables.KEY, Tables.STATE, Tables.DELAYED_MESSAGE, IdempotencyTables.RECORDS.id())
+            .anyMatch(table -> !Iterables.isEmpty(rows.scanTable(table, range)));
   }
 
   private void addQueueIfUnknown(ShardLayout layout, long routeKey) {

@@ -7,6 +7,7 @@ import dev.tiller.controller.metadata.RecordKeys;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Topics;
+import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class CatalogRepairTest extends RecoveryFixture {
   private static final int LATER_QUEUE_ID = RouteKeys.toQueueId(4);
+  private static final QueueRow USED_QUEUE_ROW = QueueRow.newBuilder().setStoredTotal(1).build();
 
   @Test
   void cacheThatIsNewerThanTheControllerIsUsed() throws IOException {
@@ -63,10 +65,7 @@ class CatalogRepairTest extends RecoveryFixture {
       throws IOException {
     int destinationId = RouteKeys.toQueueId(7);
     loseMajority(0);
-    putRow(
-        1,
-        RowKey.of(Tables.QUEUE, RouteKeys.getQueueStart(LATER_QUEUE_ID)),
-        QueueRow.getDefaultInstance());
+    putRow(1, RowKey.of(Tables.QUEUE, RouteKeys.getQueueStart(LATER_QUEUE_ID)), USED_QUEUE_ROW);
     ByteString output = encodeRecord(10, RouteKeys.getQueueStart(destinationId));
     listReplicas(1)
         .forEach(replica -> replica.rows.put(Tables.createKey(Tables.OUTBOX, 0, 10), output));
@@ -81,10 +80,7 @@ class CatalogRepairTest extends RecoveryFixture {
 
   @Test
   void rowsOfADeletedQueueDoNotReviveIt() throws IOException {
-    putRow(
-        1,
-        RowKey.of(Tables.QUEUE, RouteKeys.getQueueStart(LEFT_QUEUE_ID)),
-        QueueRow.getDefaultInstance());
+    putRow(1, RowKey.of(Tables.QUEUE, RouteKeys.getQueueStart(LEFT_QUEUE_ID)), USED_QUEUE_ROW);
     addRecord(createQueue(LEFT_QUEUE_ID, "left").setDeleted(true));
 
     recoverCluster();
@@ -99,6 +95,17 @@ class CatalogRepairTest extends RecoveryFixture {
     MetadataRecord.Builder topic = createQueue(LATER_QUEUE_ID, catalogName);
     topic.getQueueBuilder().getQueueBuilder().getTopicBuilder();
     addRecord(topic);
+    putRow(1, RowKey.of(Tables.QUEUE, RouteKeys.getQueueStart(LATER_QUEUE_ID)), USED_QUEUE_ROW);
+
+    recoverCluster();
+
+    assertThat(getRecoveredMetadata().getTopics()).containsOnlyKeys(catalogName);
+    assertThat(report.createdQueues()).isEmpty();
+    assertThat(report.isExact()).isTrue();
+  }
+
+  @Test
+  void rowOfASplitInsideAnUnusedQueueIdCreatesNoQueue() throws IOException {
     putRow(
         1,
         RowKey.of(Tables.QUEUE, RouteKeys.getQueueStart(LATER_QUEUE_ID)),
@@ -106,9 +113,19 @@ class CatalogRepairTest extends RecoveryFixture {
 
     recoverCluster();
 
-    assertThat(getRecoveredMetadata().getTopics()).containsOnlyKeys(catalogName);
     assertThat(report.createdQueues()).isEmpty();
     assertThat(report.isExact()).isTrue();
+  }
+
+  @Test
+  void partOfAnUnknownQueueWithoutTotalsIsFoundByItsKeys() throws IOException {
+    long routeKey = RouteKeys.getQueueStart(LATER_QUEUE_ID);
+    putRow(1, RowKey.of(Tables.QUEUE, routeKey), QueueRow.getDefaultInstance());
+    putRow(1, RowKey.of(Tables.KEY, routeKey + 1), KeyRow.getDefaultInstance());
+
+    recoverCluster();
+
+    assertThat(report.createdQueues()).containsExactly("recovered-" + LATER_QUEUE_ID);
   }
 
   @Test
