@@ -90,7 +90,7 @@ two commits differs only in the timeout of a congested replication link.
 | 10f01f1 | 35 | `chaos-small` | 5 | 210 | 12,600 | 59 | 15 s | One broker wiped and another killed |
 
 Each of these stalls began when two or more brokers stopped, and ended within 3 s of all replicas being verified. A shard with two
-restarted replicas [needs all three](../docs/recovery.md#when-a-shard-is-available), so it also waits for any snapshot that one of them
+restarted replicas [needs all three](../docs/internals/restart-rule.md), so it also waits for any snapshot that one of them
 requires. The 45 s stall ended with such a snapshot. Later commits retain the log of a waiting shard, which avoids it.
 
 ## The long stalls
