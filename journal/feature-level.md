@@ -33,3 +33,8 @@ A refused `UpgradeCluster` needs a ticket. Otherwise a delayed copy could finali
 `RollingUpgradeTest` replaces three brokers of ef950c09, rolls one back to an empty directory, and kills the controller's leader between the two steps.
 In its first run, that release's client made 23,232 sends with two commits each, without an error. The longest time without any output was 143 ms, on a shared machine
 and over all keys, so it is no bound for one shard.
+
+Two checks ran by hand, with ef950c09's own tools starting the new brokers:
+
+- Its conformance and contract tests (43, with its Java, Python and TypeScript clients) passed against a cluster at level 4.
+- Its `tiller chaos` passed twice for 120 s on two old and two new brokers, with kills, pauses, partitions, power losses, emptied and rolled-back disks, splits and moves.

@@ -200,10 +200,18 @@ public final class DefaultAdminClient implements AdminClient {
             .setMaxBytesPerS(maxBytesPerSecond)
             .build();
     // Any broker can coordinate. The controller's leader is known to be running.
-    return readController(
-            ControllerRequest.newBuilder()
-                .setGetClusterStatus(GetClusterStatus.newBuilder().setOmitHealthyShards(true)),
-            response -> BackupCalls.findLeaderAddress(response.getClusterReport()))
+    return ClientCall.<Void>start(
+            context,
+            operation ->
+                operation.requireFeatureLevel(
+                    FeatureLevel.V4, "a backup", () -> operation.complete(null)))
+        .thenCompose(
+            unused ->
+                readController(
+                    ControllerRequest.newBuilder()
+                        .setGetClusterStatus(
+                            GetClusterStatus.newBuilder().setOmitHealthyShards(true)),
+                    response -> BackupCalls.findLeaderAddress(response.getClusterReport())))
         .thenCompose(
             address ->
                 BackupCalls.pollUntilComplete(

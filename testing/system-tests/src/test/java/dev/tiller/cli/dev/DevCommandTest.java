@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -53,9 +54,23 @@ class DevCommandTest {
     }
   }
 
-  private ChildProcess startDev() {
+  @Test
+  void finalizesAnUpgrade() throws IOException {
+    try (ChildProcess unused = startDev("--set=control.initial-feature-level=3");
+        TillerClient client =
+            TillerClient.builder("127.0.0.1:" + port).requestTimeout(TIMEOUT).build()) {
+      consumeClusterFile();
+
+      assertThat(client.getAdminClient().getClusterStatus(false).join().featureLevel())
+          .isEqualTo(4);
+    }
+  }
+
+  private ChildProcess startDev(String... options) {
     List<String> arguments =
-        List.of("dev", "--brokers=1", "--data-dir=" + directory, "--base-port=" + port);
+        new ArrayList<>(
+            List.of("dev", "--brokers=1", "--data-dir=" + directory, "--base-port=" + port));
+    arguments.addAll(List.of(options));
     return ChildProcess.start(
         ChildProcess.buildJavaCommand(SharedCluster.JVM_FLAGS, Tiller.class.getName(), arguments),
         Map.of(),

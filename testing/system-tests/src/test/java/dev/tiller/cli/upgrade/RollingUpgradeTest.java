@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tiller.cli.http.HttpCaller;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.protocol.RouteKeys;
@@ -69,6 +70,34 @@ class RollingUpgradeTest {
         System.out.print(Files.readString(loadLog));
       }
       cluster.requireNoCrash();
+    }
+  }
+
+  @Test
+  void clusterThatIsFormedWithAnOldBrokerRefusesNewFeatures() throws IOException {
+    try (LocalCluster cluster =
+            LocalCluster.builder(3)
+                .configureBrokers(
+                    broker ->
+                        broker.setClassPath(
+                            broker.getIndex() == 0
+                                ? ChildProcess.getClassPath()
+                                : previousClassPath))
+                .start();
+        TillerClient client = cluster.createClientBuilder().requestTimeout(TIMEOUT).build()) {
+      AdminClient admin = client.getAdminClient();
+      waitUntil(
+          () -> {
+            admin.transferLeader(RouteKeys.CONTROLLER_SHARD_ID, 2).join();
+            return readStatus(admin).controllerLeaderId() == 2;
+          });
+
+      assertThatThrownBy(
+              admin.createBackup(
+                      BackupLocation.ofDirectory(directory.toString()), 0, progress -> {})
+                  ::join)
+          .hasMessageContaining("tiller cluster upgrade");
+      assertThatThrownBy(admin.upgradeCluster()::join).hasMessageContaining("the previous release");
     }
   }
 
