@@ -24,8 +24,8 @@ public final class Topics {
   public static final int MAX_COPIES_PER_REQUEST =
       Limits.MAX_OUTPUTS_PER_COMMIT * MAX_SUBSCRIPTION_COUNT;
 
-  /** Their size, which admits the largest message with the most subscriptions. */
-  public static final int MAX_COPY_BYTES_PER_REQUEST = 102 << 20;
+  /** A producer's batch has at most this many messages, so that its copies fit every broker. */
+  public static final int MAX_BATCH_MESSAGE_COUNT = 256;
 
   private static final String SUFFIX = "#topic";
 

@@ -236,6 +236,33 @@ class TopicTest {
   }
 
   @Test
+  void copiesWhoseKeyRowsWouldExceedALogEntryAreRefused() {
+    subscribeQueues(IntStream.range(100, 100 + Topics.MAX_SUBSCRIPTION_COUNT).toArray());
+    OutgoingMessage[] events =
+        IntStream.range(1000, 2000)
+            .mapToObj(index -> createMessage(EVENTS, "k".repeat(1000) + index, ""))
+            .toArray(OutgoingMessage[]::new);
+
+    assertThat(getFailureCode(cluster.openProducer(EVENTS).send(1, events)))
+        .isEqualTo(FailureCode.TOO_LARGE);
+  }
+
+  @Test
+  void largeCopiesWaitForThoseOfAnotherShardToCommit() {
+    OutgoingMessage event = createEvent("a".repeat(1 << 20));
+    TestProducer first = cluster.openProducer(EVENTS);
+    TestProducer second = cluster.openProducer(BILLING);
+    cluster.getShard(EVENTS).store.setCommitsPaused(true);
+    first.send(1, event);
+
+    assertThat(getFailureCode(second.send(1, event))).isEqualTo(FailureCode.OVERLOADED);
+
+    cluster.getShard(EVENTS).resumeCommits();
+    cluster.loop.advanceMs(1000);
+    assertThat(second.send(1, event).getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
   void topicIsNoTargetOfARedrive() {
     cluster.sendMessages(DISPATCH, "k", "input");
 

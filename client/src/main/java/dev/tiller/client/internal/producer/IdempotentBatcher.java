@@ -2,6 +2,7 @@ package dev.tiller.client.internal.producer;
 
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
@@ -37,8 +38,6 @@ final class IdempotentBatcher {
     /** Receives one result for each message. */
     void onResults(List<IdempotentResult> results);
   }
-
-  private static final int MAX_BATCH_MESSAGES = 256;
 
   private final ClientContext context;
 
@@ -103,7 +102,7 @@ final class IdempotentBatcher {
       List<Attempt> batch = new ArrayList<>();
       List<MessageView> messages = new ArrayList<>();
       long sizeBytes = 0;
-      while (!attempts.isEmpty() && messages.size() < MAX_BATCH_MESSAGES) {
+      while (!attempts.isEmpty() && messages.size() < Topics.MAX_BATCH_MESSAGE_COUNT) {
         long attemptBytes = 0;
         for (MessageView message : attempts.getFirst().getMessages()) {
           attemptBytes += message.getSizeBytes();

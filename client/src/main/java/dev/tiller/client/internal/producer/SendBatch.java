@@ -39,7 +39,7 @@ final class SendBatch {
       boolean full =
           (hasTopic || isTopic)
               ? byteCount + send.staged.getEncodedBytes() > maxBytes
-                  || sends.size() >= Limits.MAX_OUTPUTS_PER_COMMIT
+                  || sends.size() >= Topics.MAX_BATCH_MESSAGE_COUNT
               : byteCount >= maxBytes || sends.size() == Limits.MAX_MESSAGES_PER_SEND;
       boolean consecutive =
           !send.hasSuppliedSequence() || send.suppliedSequence == getEndSequence();

@@ -128,7 +128,7 @@ public final class IdempotentSendHandler {
       this.messages = messages;
       this.onReleased = onReleased;
       queueId = getQueueId(messages);
-      expansion = topics.expandMessages(messages);
+      expansion = topics.expandMessages(messages, 0);
       outboxOwner =
           RowKey.of(IdempotencyTables.QUEUES.id(), runtime.getQueueRange(queueId).start());
       entries = new ArrayList<>(messages.size());

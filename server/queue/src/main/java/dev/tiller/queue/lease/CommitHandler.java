@@ -74,7 +74,7 @@ public final class CommitHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
-    Expansion expansion = topics.expandMessages(commit.outputs());
+    Expansion expansion = topics.expandMessages(commit.outputs(), commit.lease().key().getLength());
     if (expansion != null) {
       commit = commit.withOutputs(expansion.getMessages());
     }
@@ -179,6 +179,10 @@ public final class CommitHandler {
       return;
     }
     if (expansion != null) {
+      if (expansion.isMemoryFull()) {
+        refuseOverload(call, entry, TopicExpander.MEMORY_FULL_DETAIL);
+        return;
+      }
       commit = commit.withOutputs(expansion.listOutputs());
     }
     if (growth.shouldRefuseCommit(entry, lease, commit)) {

@@ -74,7 +74,7 @@ public final class SendHandler {
     RowKey sessionKey = Session.getRowKey(send.session());
     Session readySession = sessions.findReadySession(sessionKey);
     DepthReservation reservation = admission.createReservation(send.messages());
-    Expansion expansion = topics.expandMessages(send.messages());
+    Expansion expansion = topics.expandMessages(send.messages(), 0);
     List<MessageView> messages = expansion == null ? send.messages() : expansion.getMessages();
     if (readySession != null
         && reservation == null

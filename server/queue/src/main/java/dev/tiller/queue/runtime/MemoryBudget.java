@@ -59,6 +59,11 @@ public final class MemoryBudget {
       return getTotalBytes() + addedBytes <= getShareLimit(ownedBytes + addedBytes);
     }
 
+    /** Returns the limit of all accounts together. */
+    public long getLimitBytes() {
+      return limitBytes;
+    }
+
     /** Returns whether twice the limit is reached. */
     public boolean isExceededTwice() {
       return getTotalBytes() >= 2 * limitBytes;

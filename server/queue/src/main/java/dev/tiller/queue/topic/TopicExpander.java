@@ -1,5 +1,6 @@
 package dev.tiller.queue.topic;
 
+import com.google.common.primitives.Longs;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Topics;
@@ -27,10 +28,28 @@ import org.jspecify.annotations.Nullable;
  * therefore neither repeats nor omits a copy, whatever the subscriptions are by then.
  */
 public final class TopicExpander {
+  /** Explains a refusal because of {@link Expansion#isMemoryFull}. */
+  public static final String MEMORY_FULL_DETAIL =
+      "the broker's memory for the copies of topics is full";
+
+  /** Exceeds the fixed parts of a copy's rows, and the name of a producer in an outbox row. */
+  private static final int ROW_OVERHEAD_BYTES = 400;
+
+  /** The bounds of {@link #maxCopyBytes}. The upper admits 100 copies of the largest message. */
+  private static final long MIN_COPY_LIMIT_BYTES = 24 << 20;
+
+  private static final long MAX_COPY_LIMIT_BYTES = 104 << 20;
+
+  /** The copies of a smaller request are not charged to the memory for sends. */
+  private static final long MIN_CHARGED_BYTES = 1 << 20;
+
   private final ShardRuntime runtime;
   private final MessageWriter writer;
   private final SendAdmission admission;
   private final LoadSampler loadSampler;
+
+  /** Limits the rows of one request, which all replicas have in memory as one log entry. */
+  private final long maxCopyBytes;
 
   /** Creates an expander. */
   public TopicExpander(
@@ -42,14 +61,21 @@ public final class TopicExpander {
     this.writer = writer;
     this.admission = admission;
     this.loadSampler = loadSampler;
+    maxCopyBytes =
+        Longs.constrainToRange(
+            runtime.sendMemory.getLimitBytes() * 5 / 4, MIN_COPY_LIMIT_BYTES, MAX_COPY_LIMIT_BYTES);
   }
 
-  /** Chooses the subscriptions, or returns null if no message names a topic that is known here. */
-  public @Nullable Expansion expandMessages(List<MessageView> messages) {
+  /**
+   * Chooses the subscriptions, or returns null if no message names a topic that is known here.
+   *
+   * @param ownerKeyBytes the size of a commit's key, which each of its outbox rows repeats, or 0
+   */
+  public @Nullable Expansion expandMessages(List<MessageView> messages, int ownerKeyBytes) {
     if (runtime.catalog.hasTopics()) {
       for (int index = 0; index < messages.size(); index++) {
         if (findTopic(messages.get(index)) != null) {
-          return new Expansion(messages);
+          return new Expansion(messages, ownerKeyBytes);
         }
       }
     }
@@ -74,8 +100,9 @@ public final class TopicExpander {
 
     private final BitSet topicIndexes = new BitSet();
     private long sizeBytes;
+    private boolean charged;
 
-    private Expansion(List<MessageView> originals) {
+    private Expansion(List<MessageView> originals, int ownerKeyBytes) {
       this.originals = originals;
       offsets = new int[originals.size() + 1];
       for (int index = 0; index < originals.size(); index++) {
@@ -88,7 +115,13 @@ public final class TopicExpander {
           addCopies(message, topic.getTopic().getSubscriptionsList());
         }
         offsets[index + 1] = results.size();
-        sizeBytes += (long) message.getSizeBytes() * (offsets[index + 1] - offsets[index]);
+        // A key is also in its own row, or in both rows of a delayed message.
+        long rowBytes =
+            message.getSizeBytes()
+                + 2L * message.key().getLength()
+                + ownerKeyBytes
+                + ROW_OVERHEAD_BYTES;
+        sizeBytes += rowBytes * countCopies(index);
       }
     }
 
@@ -109,8 +142,7 @@ public final class TopicExpander {
     }
 
     private boolean isTooLarge() {
-      return results.size() > Topics.MAX_COPIES_PER_REQUEST
-          || sizeBytes > Topics.MAX_COPY_BYTES_PER_REQUEST;
+      return results.size() > Topics.MAX_COPIES_PER_REQUEST || sizeBytes > maxCopyBytes;
     }
 
     /** Returns whether the message at {@code index} has been replaced by its copies. */
@@ -131,14 +163,20 @@ public final class TopicExpander {
       return isTooLarge()
           ? Failures.create(
               FailureCode.TOO_LARGE,
-              "the request's topics make over %d copies or %d bytes of it; send fewer messages at once"
-                  .formatted(Topics.MAX_COPIES_PER_REQUEST, Topics.MAX_COPY_BYTES_PER_REQUEST))
+              "the request's topics make over %d copies or %d bytes of rows; send less at once, or give the brokers more heap"
+                  .formatted(Topics.MAX_COPIES_PER_REQUEST, maxCopyBytes))
           : null;
+    }
+
+    /** Returns whether large copies must wait until those of other requests have committed. */
+    public boolean isMemoryFull() {
+      return sizeBytes >= MIN_CHARGED_BYTES && !charged && !runtime.sendMemory.fitsInShare(0, 0);
     }
 
     /** Returns why the copies of a sent message cannot be stored now, or null. */
     public @Nullable Failure checkCopies(RowKey owner, int index) {
-      Failure failure = null;
+      Failure failure =
+          isMemoryFull() ? Failures.create(FailureCode.OVERLOADED, MEMORY_FULL_DETAIL) : null;
       for (int offset = offsets[index]; failure == null && offset < offsets[index + 1]; offset++) {
         failure = admission.checkCopy(owner, results.get(offset).routeKey(), results.size());
       }
@@ -209,6 +247,11 @@ public final class TopicExpander {
     }
 
     private void recordCopies(int firstIndex, int endIndex) {
+      if (sizeBytes >= MIN_CHARGED_BYTES && !charged) {
+        charged = true;
+        runtime.sendMemory.addBytes(sizeBytes);
+        runtime.store.afterCommit(() -> runtime.sendMemory.releaseBytes(sizeBytes));
+      }
       int copyCount = 0;
       for (int index = firstIndex; index < endIndex; index++) {
         if (isTopic(index) && countCopies(index) == 0) {
