@@ -33,7 +33,7 @@ final class CreateBackupCommand extends ClientCommand {
       names = "--max-rate",
       paramLabel = "SIZE",
       converter = ByteCount.class,
-      description = "What each broker may upload per second, from 1MiB. Default: 64MiB.")
+      description = "What each broker may upload per second, from 1MiB to 2047MiB. Default: 64MiB.")
   private @Nullable Integer maxBytesPerS;
 
   @Override
@@ -47,13 +47,7 @@ final class CreateBackupCommand extends ClientCommand {
             .createBackup(
                 Locations.parseLocation(location),
                 maxBytesPerS == null ? 0 : maxBytesPerS,
-                progress ->
-                    reportProgress(
-                        () ->
-                            "Uploaded %s of about %s."
-                                .formatted(
-                                    Table.formatSize(progress.copiedBytes()),
-                                    Table.formatSize(progress.totalBytes()))))
+                this::printProgress)
             .join();
     printResult(
         result,
@@ -62,5 +56,16 @@ final class CreateBackupCommand extends ClientCommand {
                 result.backupId(),
                 Table.formatSize(result.totalBytes()),
                 Instant.ofEpochMilli(result.createdAtMs())));
+  }
+
+  private void printProgress(BackupProgress progress) {
+    reportProgress(
+        () ->
+            progress.totalBytes() == 0
+                ? "Waiting for the shards."
+                : "Uploaded %s of about %s."
+                    .formatted(
+                        Table.formatSize(progress.copiedBytes()),
+                        Table.formatSize(progress.totalBytes())));
   }
 }

@@ -56,7 +56,11 @@ public final class BackupReader {
       }
     }
     throw new InvalidBackupException(
-        location + " has no complete backup" + (backupId.isEmpty() ? "" : " " + backupId));
+        location
+            + " has no complete backup"
+            + (backupId.isEmpty()
+                ? "; a location is the parent of the backups' directories"
+                : " " + backupId));
   }
 
   /** Returns the size of a shard's files. */

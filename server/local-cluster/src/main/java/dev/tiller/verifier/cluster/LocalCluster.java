@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -148,6 +149,8 @@ public final class LocalCluster implements AutoCloseable {
       awaitBrokers(brokers, metrics -> true);
       try (TillerClient client = createClientBuilder().requestTimeout(READY_TIMEOUT).build()) {
         formCluster(client.getAdminClient());
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
       }
     }
     Files.write(addressFile, seeds);

@@ -193,6 +193,23 @@ class BackupScenarioTest {
   }
 
   @ScenarioTest
+  void brokerWithFullDiskReleasesItsSnapshotsToTheOthers(Pipeline source) {
+    saveMebibytes(source, 6);
+    CompletableFuture<BackupProgress> backup =
+        source.getAdmin().createBackup(SimulatedCluster.BACKUP_LOCATION, MIB, progress -> {});
+    source.runForMs(2000);
+    List<SimulatedBroker> fullBrokers = source.listBrokers().subList(0, 2);
+
+    fullBrokers.forEach(broker -> broker.getDisk().setFreeBytes(300));
+
+    source.runForMs(2000);
+    assertThat(backup).isNotDone();
+    assertThat(fullBrokers).noneMatch(BackupScenarioTest::hasSnapshots);
+    source.awaitResult(backup);
+    assertThat(restoreCopy(source).getStats(INPUT).ready()).isEqualTo(6 * 16);
+  }
+
+  @ScenarioTest
   void laterBackupCancelsTheRunningOne(Pipeline source) {
     saveMebibytes(source, 6);
     CompletableFuture<BackupProgress> first =
@@ -240,8 +257,15 @@ class BackupScenarioTest {
   @ParameterizedTest
   @MethodSource("createClustersBeforeUpgrade")
   void backupNeedsTheFinalizedUpgrade(Pipeline source) {
+    List<String> requestedTypes = new ArrayList<>();
+    source
+        .getNetwork()
+        .setRequestListener(
+            request -> requestedTypes.add(LateRequestScenarioTest.getTypeName(request.body())));
+
     assertThatThrownBy(() -> source.awaitResult(source.getCluster().createBackup()))
         .hasMessageContaining("tiller cluster upgrade");
+    assertThat(requestedTypes).isNotEmpty().doesNotContain("create_backup");
   }
 
   private static void saveMebibytes(Pipeline pipeline, int count) {

@@ -26,6 +26,7 @@ import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.disk.SimulatedDisk;
 import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,6 +239,25 @@ class RestoreScenarioTest {
     copy.awaitResult(copy.getAdmin().createQueue(Pipeline.OUTPUT, QueueOptions.DEFAULT));
     copy.saveMessages(KEY + 0, "b");
     copy.verifyEffects(Map.of(KEY + 0, "b", KEY + 1, ""));
+  }
+
+  @ScenarioTest
+  void fullDiskIsRefusedUntilItHasRoom(Pipeline source) {
+    Map<String, String> expectedStates = source.saveOnManyKeys(20);
+    createBackup(source);
+    Pipeline copy = source.startEmptyCopy(3);
+    SimulatedDisk disk = copy.listBrokers().get(2).getDisk();
+    disk.setFreeBytes(300);
+    copy.runForMs(1000);
+
+    assertThatThrownBy(() -> copy.awaitResult(copy.getCluster().restoreBackup("")))
+        .hasMessageContaining("disk");
+
+    assertThat(copy.listBrokers()).noneMatch(RestoreScenarioTest::hasJoined);
+    disk.setFreeBytes(SimulatedDisk.AMPLE_FREE_BYTES);
+    copy.runForMs(1000);
+    copy.awaitResult(copy.getCluster().restoreBackup(""));
+    copy.verifyEffects(expectedStates);
   }
 
   @ScenarioTest

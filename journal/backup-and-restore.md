@@ -1,0 +1,66 @@
+# Writing and restoring backups
+
+## Problem
+
+Replication was the only protection, and brokers tried to repair hand-copied disks while serving. A restore must work on other brokers, refuse a damaged
+backup before anything serves, survive an interruption, and run at half the disk's speed. `backup-cut.md` covers the consistent cut, and
+`docs/internals/backup.md` the result.
+
+## Format
+
+| Option | Result |
+|---|---|
+| RocksDB's files, or its backup engine | Not built. A file mixes the shards of one broker, so the broker count could not change, and every row would be stored three times. |
+| Logical rows, one file per shard | Chosen. A forced recovery writes the same format from stopped directories. |
+
+The first limit on a block was 256 MiB, so one flipped bit in a size could have exhausted a small broker's heap before any checksum was read. It is now 32 MiB.
+
+## When a restore loads
+
+| Option | Result |
+|---|---|
+| Verify, form the cluster, then load each replica | Not built. It reads the backup once more, and early shards serve while others can still fail. |
+| Stage all rows, then form the cluster | Chosen. Verifying and loading are one pass, and a restart deletes staged rows by the marker of partial snapshots. |
+
+- A broker can join through its seeds before its order arrives. If staged rows waited for the order, a lost order would leave their ranges reserved, and no snapshot
+  could replace them. They therefore become replicas whenever the broker joins their cluster.
+- The catalog does not travel in the order. A cluster at the default limit of metadata, with names of 195 characters, had a catalog of 16.2 MiB, above the limit of a request. It restored.
+- The plan was one minimum value for all counters, above the largest stored one. That needs every shard's row before any is loaded. Raising each counter by the elapsed time needs
+  only two timestamps, and keeps the lead of a counter whose leader's clock was ahead. Adding a constant instead would give two restores of one backup the same tokens.
+- Marking old leases as `commit_refused` would have needed no change to the running shard, but that flag belongs to one message of a run, and a recovered prepare can commit that message.
+
+## Speed of a restore
+
+One broker on four shared cores, a backup in the page cache, three shards with rows. The machine had a load of 20 to 40 on 32 cores. `dd` with `O_DIRECT` ran just before each restore.
+
+| Path | Rows | Restore | `dd` |
+|---|---|---|---|
+| Write batches | 4.2 GB, bodies of 2,000 bytes | 280 and 280 MB/s | 1,100 and 990 MB/s |
+| Ingested table files | The same | 900 and 1,200 MB/s | 930 and 1,100 MB/s |
+| Ingested table files | 1.0 GB, bodies of 100 bytes | 450 MB/s, in a run of 2.2 s | 1,200 MB/s |
+
+Small rows miss half of the disk's speed. Write batches have one writer, one flush thread and a rate limit of 384 MiB/s. Ingestion had three traps:
+
+1. The store finds its flushed batches by the highest sequence number of any file, which an ingested file raises. It now flushes before it ingests.
+2. Each flush writes a file that spans all keys, so flushing the size sample after every ingestion would start compactions. The sample waits for the next write.
+3. After a kill at 2.5 GB, the repeated restore's files landed above the deletion of the first one's, and compactions rewrote 3.9 GB. Compacting each range first reduced that to 2 MB.
+
+Ingested values are not in blob files. Draining a million restored messages of 2,000 bytes took 17.6 s and wrote 690 MB to RocksDB, against 16.1 s and 260 MB in the original (one run each).
+
+## Who coordinates a backup
+
+| Option | Result |
+|---|---|
+| The controller, with the job in its rows | Not built. It would survive a failover only by storing the S3 credentials. |
+| One broker, in memory | Chosen. Its crash costs one backup. |
+| Refusing a backup while another runs | Not built. After Ctrl-C the next one would wait for a timeout, and a new cut ends the previous one anyway. |
+
+The start of a backup had no ticket at first. A late copy then started a backup, which would have cancelled a running one; `LateRequestScenarioTest` shows it.
+
+Credentials come with the request, and never from the broker's environment or a metadata service, so an administrator's token gives no access to the machine's cloud account.
+The price is that temporary credentials must outlast the backup. The S3 client retries only until a response begins, so `ResumingStream` continues a download.
+
+## Cost under load
+
+Three brokers and the load on four shared cores, 3,000 sends/s, and a backup of 2.9 GiB at the default rate. p99 was 58, 81 and 177 ms without a backup, and 69, 249 and 60 ms with one.
+Other work on the machine dominates these figures, so the effect is not yet measured.
