@@ -1,19 +1,31 @@
 package dev.tiller.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.DateConflictException;
 import dev.tiller.client.proxy.IdleSessionException;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Nack;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the failures of single attempts to the exceptions of whole operations. */
 public final class Errors {
+  /**
+   * How a broker of release 0.3 refuses a message's options and a deferral. It reads the options'
+   * flag as a delay, which the client's own validation would have refused.
+   */
+  private static final Pattern EARLIER_RELEASE_REFUSAL =
+      Pattern.compile("delay_ms is \\d{19} |action " + Nack.Action.DEFER_VALUE + " is unknown");
+
   private Errors() {}
 
   /** Converts a failure that describes the whole operation. */
@@ -35,7 +47,7 @@ public final class Errors {
 
   /** Converts the failure of a last attempt, which says nothing about an unanswered earlier one. */
   public static TillerException toException(Failure failure, boolean earlierOutcomeUnknown) {
-    TillerException exception = toException(failure);
+    TillerException exception = toException(translateEarlierRefusal(failure));
     return earlierOutcomeUnknown && exception.getCode() != ErrorCode.OUTCOME_UNKNOWN
         ? new TillerException(
             ErrorCode.OUTCOME_UNKNOWN,
@@ -77,6 +89,14 @@ public final class Errors {
     long durationMs = TimeUnit.MILLISECONDS.convert(duration);
     throwIfRefused(Validation.checkRange(parameter, durationMs, 0, maxMs));
     return durationMs;
+  }
+
+  private static Failure translateEarlierRefusal(Failure failure) {
+    return failure.getCode() == FailureCode.INVALID_REQUEST
+            && EARLIER_RELEASE_REFUSAL.matcher(failure.getDetail()).lookingAt()
+        ? requireNonNull(
+            FeatureLevel.checkLevel(FeatureLevel.V3, FeatureLevel.V4, "a timer, TTL or deferral"))
+        : failure;
   }
 
   /** Returns the exception that a dependent stage wrapped. */

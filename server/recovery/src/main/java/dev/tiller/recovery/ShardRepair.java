@@ -1,6 +1,7 @@
 package dev.tiller.recovery;
 
 import dev.tiller.queue.idempotency.IdempotencyTables;
+import dev.tiller.queue.quota.QuotaTracker;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ShardMetadata;
@@ -39,6 +40,10 @@ final class ShardRepair {
   Iterable<Row> scanTable(int table) {
     if (table == IdempotencyTables.QUEUES.id()) {
       return QueueRowRepair.readHorizons(shard, rows);
+    }
+    if (table == QuotaTracker.USAGE.id()) {
+      // The estimates cover the stored ranges and rows. A leader without them measures its queues.
+      return List.of();
     }
     return switch (table) {
       case Tables.SHARD -> repairShardRow();

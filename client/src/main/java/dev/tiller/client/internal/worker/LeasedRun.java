@@ -287,7 +287,9 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
         && transaction != null
         && (failure.getCode() == FailureCode.UNSUPPORTED_VERSION
             || failure.getCode() == FailureCode.INVALID_REQUEST)) {
-      worker.getListeners().reportError(transaction.getMessage(), Errors.toException(failure));
+      worker
+          .getListeners()
+          .reportError(transaction.getMessage(), Errors.toException(failure, false));
     }
   }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QuotaTracker implements ShardComponent {
   /** A {@link UsageRow} for each queue that has a quota and any bytes. */
-  private static final TableDescriptor USAGE = new TableDescriptor(26, TableDescriptor.Scope.QUEUE);
+  public static final TableDescriptor USAGE = new TableDescriptor(26, TableDescriptor.Scope.QUEUE);
 
   private static final long IDLE_REPORT_INTERVAL_MS = 5000;
   private static final int SMALL_VALUE_BYTES = 40;

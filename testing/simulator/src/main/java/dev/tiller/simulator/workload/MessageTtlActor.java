@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a message with a TTL is committed or dead-lettered, never both, and that neither its
- * TTL nor a deferral ends early.
+ * TTL nor a deferral ends early, and that it gets no lease after its TTL.
  */
 final class MessageTtlActor implements DrainedActor {
   private static final String QUEUE = "short-lived";
@@ -135,6 +135,12 @@ final class MessageTtlActor implements DrainedActor {
         && nowMs - send.deferredAtMs < DEFERRAL_MS - CLOCK_TOLERANCE_MS) {
       reportFailure(
           delivery, "was delivered " + (nowMs - send.deferredAtMs) + " ms into its deferral");
+    } else if (delivery.fencingToken() > send.deferredToken
+        && send.ttlMs != 0
+        && send.ttlMs <= DEFERRAL_MS - CLOCK_TOLERANCE_MS) {
+      // A shard's clock stops without a leader, so only a deferral proves that it has advanced.
+      reportFailure(
+          delivery, "was delivered after a deferral beyond its TTL of " + send.ttlMs + " ms");
     } else if (traffic.drawMisbehavior(0.15)) {
       return client
           .getLowLevelClient()
