@@ -2,6 +2,7 @@ package dev.tiller.simulator.cluster;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.MessageView;
@@ -38,6 +39,9 @@ public final class LogMonitor {
   private static final Set<Integer> INHERITED_TABLES =
       Set.of(Tables.SHARD, Tables.WATERMARK, Tables.TOKEN_ISSUER);
 
+  /** The highest table that a broker of protocol version 3 knows. */
+  private static final int MAX_LEVEL_3_TABLE = 20;
+
   private static final class ObservedLog {
     /** By term, the indexes that a leader has declared committed. */
     final NavigableMap<Long, Range<Long>> committedIndexes = new TreeMap<>();
@@ -53,11 +57,13 @@ public final class LogMonitor {
   private final Set<Integer> deletedQueueIds = new HashSet<>();
   private final Map<Integer, Integer> maxCopyCountsByTopic = new HashMap<>();
   private long maxRequestBytes;
+  private boolean isBeforeUpgrade;
 
   /** Starts to observe the network of {@code cluster}. */
   public LogMonitor(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
+    isBeforeUpgrade = cluster.getSettings().control().initialFeatureLevel() == FeatureLevel.V3;
     if (cluster.getReplicaCount() > 1) {
       cluster.getNetwork().setRequestListener(this::recordRequest);
       cluster.getNetwork().setReplicationListener(this::checkFrame);
@@ -129,6 +135,9 @@ public final class LogMonitor {
         if (entry.kind() == Entry.Kind.PAYLOAD && shardId != RouteKeys.CONTROLLER_SHARD_ID) {
           checkEntrySize(shardId, entry);
           checkStoredMessages(shardId, entry);
+          if (isBeforeUpgrade) {
+            checkLevel3Format(shardId, entry);
+          }
         }
       }
     }
@@ -181,6 +190,19 @@ public final class LogMonitor {
         ByteString.copyFrom(
             decoder.getPayload().asByteBuffer(decoder.getKeyOffset(), decoder.getKeyLength()));
     return RowKeys.decodeKey(key).routeKey();
+  }
+
+  private void checkLevel3Format(int shardId, Entry entry) {
+    MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
+    boolean hasNewFormat = decoder.getCutNumber() != 0;
+    while (decoder.readMutation()) {
+      hasNewFormat |= !decoder.isOmitted() && decoder.readTable() > MAX_LEVEL_3_TABLE;
+    }
+    if (hasNewFormat) {
+      scheduler.reportViolation(
+          "entry %d of shard %d has a cut or a table of feature level 4 before the upgrade"
+              .formatted(entry.index(), shardId));
+    }
   }
 
   private void checkStoredMessages(int shardId, Entry entry) {
