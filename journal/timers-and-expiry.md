@@ -48,3 +48,20 @@ A sweep of key rows costs nothing per message, and an expired message is never d
 Dividing the rate among shards by their range needs no messages, but one busy key in a queue of four shards would get a quarter. Shards instead reserve slots from the
 queue's first shard. One permit per shard never lapses, or a receive without a wait time would always end before its slot. At 10 a second, that permit made the first
 second after a pause deliver 12. Using it late now postpones the next reservation, which gives 11.
+
+With three broker processes frozen for 4 s, a limit of 100 gave exactly 100 in every full second before and after. A limit of 5,000 gave 4,900 to 5,094, except for the
+first three seconds of the cold brokers, which had 3,397 to 4,346.
+
+## The cost of a timer
+
+The goal was to set and cancel a million timers at 70% of the plain commit rate. **It is missed.** Three brokers and the client shared four cores of a busy machine. Each
+of 500,000 keys got two messages of 1 KiB.
+
+| The two commits | Commits/s | Broker CPU per message |
+|---|---|---|
+| Only acknowledge | 170,000 | 12.7 µs |
+| Write and delete a state | 101,000 | |
+| Set and cancel a timer | 80,000 (47%) | 32 µs |
+
+A timer is three rows and one read, and even the single row of a state stays below 70%. In a profile, 29% of the Java samples write checkpoints and 8% build the rows, so a
+large gain needs fewer rows per timer.

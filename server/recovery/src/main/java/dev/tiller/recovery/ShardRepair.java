@@ -41,7 +41,7 @@ final class ShardRepair {
     if (table == IdempotencyTables.QUEUES.id()) {
       return QueueRowRepair.readHorizons(shard, rows);
     }
-    if (table == QuotaTracker.USAGE.id()) {
+    if (table == QuotaTracker.USAGE.id() && queueRows != null) {
       // The estimates cover the stored ranges and rows. A leader without them measures its queues.
       return List.of();
     }

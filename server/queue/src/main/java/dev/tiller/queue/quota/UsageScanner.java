@@ -126,6 +126,8 @@ final class UsageScanner {
       usage.setUsedBytes(usage.scannedBytes);
       usage.scannedAtMs = runtime.loop.getMonotonicMs();
     } else if (usage.scannedBytes > usage.usedBytes) {
+      // The page may have a row whose deletion was not yet committed.
+      usage.changedSinceScan = true;
       usage.setUsedBytes(usage.scannedBytes);
     }
   }
