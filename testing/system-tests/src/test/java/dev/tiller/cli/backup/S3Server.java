@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.extension.ConditionEvaluationResult;
+import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
@@ -29,9 +31,18 @@ record S3Server(ChildProcess process, Path directory, int port) implements AutoC
   static final String CREDENTIAL_PREFIX = "test-credential-";
   static final String ACCESS_KEY_ID = CREDENTIAL_PREFIX + "id";
   static final String SECRET_ACCESS_KEY = CREDENTIAL_PREFIX + "secret";
+  private static final Path PROGRAM = Path.of("../../.tools/seaweedfs/bin/weed");
 
-  /** Injects one instance into all tests of this module. */
-  static final class Resolver extends TypeBasedParameterResolver<S3Server> {
+  /** Injects one instance into all tests of this module, or skips them without the program. */
+  static final class Resolver extends TypeBasedParameterResolver<S3Server>
+      implements ExecutionCondition {
+    @Override
+    public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
+      return Files.isExecutable(PROGRAM)
+          ? ConditionEvaluationResult.enabled(PROGRAM + " exists")
+          : ConditionEvaluationResult.disabled(PROGRAM + " is missing; .ci/run installs it");
+    }
+
     @Override
     public S3Server resolveParameter(ParameterContext parameter, ExtensionContext context) {
       return context
@@ -86,7 +97,7 @@ record S3Server(ChildProcess process, Path directory, int port) implements AutoC
       List<String> command =
           new ArrayList<>(
               List.of(
-                  "weed",
+                  PROGRAM.toString(),
                   "server",
                   "-s3",
                   "-dir=" + directory,

@@ -58,12 +58,14 @@ final class HttpPayloads {
 
   private static final Pattern PARAMETER = Pattern.compile("\\{(\\w+)}");
 
+  private final LocalBroker broker;
   private final int port;
   private final List<Flood.Payload> payloads = new ArrayList<>();
   private final Map<String, String> parameters =
       new HashMap<>(Map.of("queue", FloodData.SINK, "key", "k0", "id", "http", "head", "absent"));
 
   private HttpPayloads(LocalBroker broker) {
+    this.broker = broker;
     port = URI.create(broker.getHttpUrl()).getPort();
   }
 
@@ -73,6 +75,7 @@ final class HttpPayloads {
     builder.parameters.put("lease", data.createLease());
     builder.parameters.put("prefix", "unused");
     SMALL_ROUTES.forEach(route -> builder.addRequest(route, ""));
+    builder.addGuardedRequest("POST", "/v1/queues/{queue}/purge", "");
     builder.addWrites(client, data);
     builder.addReads();
     builder.addSqsRequests();
@@ -86,6 +89,8 @@ final class HttpPayloads {
     builder.parameters.put("id", BlockedWrites.PRODUCER);
     builder.parameters.put("key", BlockedWrites.KEY);
     builder.addSmallRoutes("{id}");
+    builder.addGuardedRequest("DELETE", "/v1/producers/{id}", "");
+    builder.addGuardedRequest("POST", "/v1/producers/{id}/reset", "{'next_sequence':1}");
     BlockedWrites.QUEUES.forEach(builder::addWaitingQueueRequests);
 
     QueueOptions options = QueueOptions.DEFAULT.withDeadLetterQueue(FloodData.SINK);
@@ -93,18 +98,22 @@ final class HttpPayloads {
     builder.parameters.put("lease", data.createLease("failing", "key"));
     builder.addRequest("POST /v1/leases/{lease}/nack", "{'action':'dead_letter'}");
     builder.parameters.put("queue", "failing");
-    builder.addGuardedQueueRequest(broker, "PUT", "{'max_depth':10}");
+    builder.addGuardedRequest("PUT", "/v1/queues/{queue}", "{'max_depth':10}");
     client.getAdminClient().createQueue("deleted", QueueOptions.DEFAULT).join();
     builder.parameters.put("queue", "deleted");
-    builder.addGuardedQueueRequest(broker, "DELETE", "");
+    builder.addGuardedRequest("DELETE", "/v1/queues/{queue}", "");
     return builder.payloads;
   }
 
-  /** The first copy uses the ticket. The others change nothing, but wait for its effect. */
-  private void addGuardedQueueRequest(LocalBroker broker, String method, String body) {
-    String path = "/v1/queues/" + parameters.get("queue");
+  /** The first copy may use the ticket. The others change nothing, but wait for their shard. */
+  private void addGuardedRequest(String method, String route, String body) {
+    String path = fillParameters(route);
     String retryUrl = HttpCaller.forBroker(broker).fetchRetryUrl(method, path, body);
-    addRequest(method + " /v1/queues/{queue}" + retryUrl.substring(path.length()), body);
+    addRequest(method + " " + route + retryUrl.substring(path.length()), body);
+  }
+
+  private String fillParameters(String route) {
+    return PARAMETER.matcher(route).replaceAll(match -> parameters.get(match.group(1)));
   }
 
   private void addSmallRoutes(String parameter) {
@@ -116,6 +125,7 @@ final class HttpPayloads {
   private void addWaitingQueueRequests(String queue) {
     parameters.put("queue", queue);
     addSmallRoutes("{queue}");
+    addGuardedRequest("POST", "/v1/queues/{queue}/purge", "");
     for (String path : List.of("messages", "keys", "states", "keys/{key}/state")) {
       addRequest("GET /v1/queues/{queue}/" + path, "");
     }
@@ -208,11 +218,7 @@ final class HttpPayloads {
   private void addRequest(String route, String headerLines, String body) {
     String request =
         "%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
-            .formatted(
-                PARAMETER.matcher(route).replaceAll(match -> parameters.get(match.group(1))),
-                headerLines,
-                body.length(),
-                body.replace('\'', '"'));
+            .formatted(fillParameters(route), headerLines, body.length(), body.replace('\'', '"'));
     // The replies of static routes fill a socket only if their requests are pipelined.
     payloads.add(
         Flood.Payload.create(

@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
+import java.lang.ref.Reference;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -127,7 +128,9 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
               request.end(sent.body());
               return reply;
             })
-        .timeout(60, TimeUnit.SECONDS);
+        .timeout(60, TimeUnit.SECONDS)
+        // Vert.x closes a client that is garbage-collected, even during a request.
+        .onComplete(unused -> Reference.reachabilityFence(client));
   }
 
   private static HttpClientOptions createTlsOptions(Path caFile) {
