@@ -6,6 +6,7 @@ import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.queue.runtime.Tables;
@@ -81,6 +82,8 @@ public final class LogMonitor {
   }
 
   private void recordRequest(SentRequest request) {
+    isBeforeUpgrade &=
+        !ProtobufRequest.unwrapRequest(request.body()).getController().hasUpgradeCluster();
     maxRequestBytes =
         Math.max(maxRequestBytes, request.body().getSizeBytes() + countCopyBytes(request.body()));
   }
