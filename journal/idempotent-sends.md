@@ -1,0 +1,44 @@
+# Idempotent sends
+
+## Problem
+
+A producer session removes the duplicates of one process's retries. It cannot recognize a send that another process repeats, such as a
+redelivered webhook. That needs a stored record per send, and deleting a record must never let its send in again.
+
+## Decisions
+
+| Question | Decision | Rejected |
+|---|---|---|
+| Request | An ordinary send without a session, with idempotency options. It shares batching and flow control. | A new request type: a broker of the previous release closes the connection instead of refusing. |
+| Record key | Route key, namespace, message key, idempotency key. The record follows its key through splits. | |
+| Content | CRC32 and CRC32C of the body, delay, TTL and headers in any order, without the tracing headers. | Hashing tracing headers: they differ between attempts. |
+| Refusing old sends | Each shard stores a horizon: the latest time of any trimmed record, plus 1. A send created before it, with no record, is refused. | The current time minus the window: a longer window or a clock that steps back would readmit a duplicate. |
+| Record time | The store time, clamped between the creation time and the end of its window. | |
+| Trimming | Four sweeps per window. A record must be old by both the shard's tick clock and the wall clock. | |
+| Absent records | A Bloom filter, shared in code with key state, allocated on first use. | A store read per send (see below). |
+
+The simulator catches both planted bugs, `trim-keeps-horizon` and `split-forgets-horizon`.
+
+## Measurements
+
+`SendBenchmark`, 1 KiB bodies, workers consuming. Three brokers with 1 GiB of heap and the client shared four cores of a busy machine, and
+each figure is one run.
+
+| Version | Idempotent sends | Sends/s | Producer sends/s | Ratio | Broker CPU per send, against the producer's |
+|---|---|---|---|---|---|
+| A read per send | 20 million | 71,081 | 151,875 | 47% | 41.3 against 12.8 µs |
+| Bloom filter | 3 million | 113,822 | 142,998 | 80% | |
+| Bloom filter | 3 million | 75,154 | 96,104 | 78% | |
+| Bloom filter | 20 million | 88,581 | 124,557 (8 million) | 71% | 32.8 against 15.8 µs |
+
+The filter cut reads from 8.7 to 1.2 µs per send. The producer's rate varies so much that the last ratio is not established: against its best
+run it is 58%. The rest of the cost is the event loop (16.7 µs), compaction (6.0), checkpoints (4.8) and flushes (1.7). A broker's resident memory
+was about 1.7 GB with the filter, and went from 1.58 to 1.71 GB over the run without it.
+
+The first benchmark found a client bug: after a split, 20,000 waiting sends stayed in batches that spanned two shards and timed out. The client
+now regroups them.
+
+## Open
+
+If a leader's clock is ahead for a whole window and sends carry no creation time, the horizon can end up in the future. Sends with a creation
+time are then refused until that time. No duplicate is admitted.
