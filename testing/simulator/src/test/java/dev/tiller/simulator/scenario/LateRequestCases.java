@@ -63,11 +63,13 @@ final class LateRequestCases {
   private final AdminClient admin;
   private final MessageAdmin messages;
   private final LowLevelClient requests;
+  private final LateTopicCases topics;
 
   LateRequestCases(Pipeline pipeline) {
     this.pipeline = pipeline;
     admin = pipeline.getAdmin();
     messages = admin.getMessageAdmin();
+    topics = new LateTopicCases(pipeline);
     requests = pipeline.startApplication().getRequests();
   }
 
@@ -96,6 +98,15 @@ final class LateRequestCases {
         new Case("delete_queue", "a creation", LateRequestCases::deleteThenCreate),
         new Case("log_catalog_version", "a creation", LateRequestCases::deleteThenCreate),
         new Case("change_move_task", "another start", LateRequestCases::startMoveTaskTwice),
+        new Case("put_topic", "a deletion", cases -> cases.topics.createThenDelete()),
+        new Case("put_topic", "another update", cases -> cases.topics.updateTwice()),
+        new Case("delete_topic", "a creation", cases -> cases.topics.deleteThenCreate()),
+        new Case(
+            "put_subscription", "its deletion", cases -> cases.topics.subscribeThenUnsubscribe()),
+        new Case(
+            "delete_subscription",
+            "its creation",
+            cases -> cases.topics.unsubscribeThenSubscribe()),
         new Case("create_token", "a revocation", LateRequestCases::createThenRevoke),
         new Case("add_token_secret", "a cancellation", LateRequestCases::rotateThenCancel),
         new Case("revoke_token_secret", "another rotation", LateRequestCases::finishThenRotate),

@@ -13,6 +13,7 @@ import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.client.proxy.ProtocolCalls;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.protocol.ProtocolVersion;
@@ -27,6 +28,7 @@ import dev.tiller.protocol.wire.GetQueue;
 import dev.tiller.protocol.wire.MoveTask;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.TopicRequest;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
@@ -49,12 +51,13 @@ class LateRequestScenarioTest {
           Request.getDescriptor(),
           ShardAdminRequest.getDescriptor(),
           ControllerRequest.getDescriptor(),
+          TopicRequest.getDescriptor(),
           AgentRequest.getDescriptor(),
           InternalRequest.getDescriptor(),
           TransferRequest.getDescriptor());
 
   private static final Set<String> CONTAINERS =
-      parseNames("protobuf forwarded transfer shard_admin controller agent internal");
+      parseNames("protobuf forwarded transfer shard_admin controller topic agent internal");
 
   private static final Set<String> READS =
       parseNames(
@@ -63,7 +66,7 @@ class LateRequestScenarioTest {
           peek_messages list_keys describe_key list_producers describe_producer list_states
           rank_queues list_workers get_queue list_queues get_cluster_status list_tokens get_token
           list_quotas describe_broker fetch_metadata list_replicas await_completion check_queue_id await_outbox
-          check_migration_key check_isolation_claim get_incarnation query_depth_key
+          check_migration_key check_isolation_claim get_incarnation query_depth_key get_topic list_topics
           """);
 
   /** They change nothing that is stored. {@code ForwardedDepthTest} has the expiry of depths. */
@@ -163,6 +166,11 @@ class LateRequestScenarioTest {
     state.add(pipeline.awaitResult(admin.listTokens()));
     state.add(pipeline.awaitResult(admin.getQuotaAdmin().listQuotas()));
     state.add(listMoveTasks(pipeline));
+    TopicAdmin topics = admin.getTopicAdmin();
+    pipeline
+        .awaitResult(topics.listTopics("", null, 100))
+        .items()
+        .forEach(topic -> state.add(pipeline.awaitResult(topics.getTopic(topic.name()))));
     state.add(List.copyOf(pipeline.getCluster().getBackups().getFiles().keySet()));
     state.add(getLastBackupTimeMs(pipeline.listBrokers().get(0)));
     pipeline

@@ -62,6 +62,9 @@ final class FramePayloads {
           controller.revoke_token controller.list_tokens
           controller.put_quota controller.delete_quota controller.list_quotas controller.usage_report
           controller.add_token_secret controller.revoke_token_secret controller.change_move_task
+          controller.upgrade_cluster controller.topic.put_topic controller.topic.get_topic
+          controller.topic.delete_topic controller.topic.list_topics
+          controller.topic.put_subscription controller.topic.delete_subscription
           shard_admin.describe_key shard_admin.resolve_key shard_admin.purge_queue
           shard_admin.list_producers shard_admin.describe_producer shard_admin.delete_producer
           shard_admin.redrive_messages log_catalog_version

@@ -32,6 +32,12 @@ final class HttpPayloads {
       GET /v1/quotas
       PUT /v1/quotas/{prefix}
       DELETE /v1/quotas/{prefix}
+      GET /v1/topics?limit=1000
+      PUT /v1/topics/{topic}
+      GET /v1/topics/{topic}
+      DELETE /v1/topics/{topic}
+      PUT /v1/topics/{topic}/subscriptions/{queue}
+      DELETE /v1/topics/{topic}/subscriptions/{queue}
       PUT /v1/queues/{queue}
       GET /v1/queues/{queue}
       GET /v1/queue-ranking?sort=age&limit=1000
@@ -62,7 +68,18 @@ final class HttpPayloads {
   private final int port;
   private final List<Flood.Payload> payloads = new ArrayList<>();
   private final Map<String, String> parameters =
-      new HashMap<>(Map.of("queue", FloodData.SINK, "key", "k0", "id", "http", "head", "absent"));
+      new HashMap<>(
+          Map.of(
+              "queue",
+              FloodData.SINK,
+              "key",
+              "k0",
+              "id",
+              "http",
+              "head",
+              "absent",
+              "topic",
+              "events"));
 
   private HttpPayloads(LocalBroker broker) {
     this.broker = broker;
@@ -118,7 +135,7 @@ final class HttpPayloads {
 
   private void addSmallRoutes(String parameter) {
     SMALL_ROUTES.stream()
-        .filter(route -> route.contains(parameter))
+        .filter(route -> route.contains(parameter) && !route.contains("{topic}"))
         .forEach(route -> addRequest(route, ""));
   }
 
@@ -136,6 +153,15 @@ final class HttpPayloads {
   private void addWrites(TillerClient client, FloodData data) {
     String largestBody = "x".repeat(Limits.MAX_BODY_BYTES);
     addRequest("POST /v1/leases/{lease}/nack", "{'error':'" + largestBody + "'}");
+    client.getAdminClient().getTopicAdmin().putTopic(parameters.get("topic")).join();
+    client
+        .getAdminClient()
+        .getTopicAdmin()
+        .putSubscription(parameters.get("topic"), FloodData.SINK)
+        .join();
+    String idempotentSend = "{'idempotency_key':'once','body':'" + largestBody + "'}";
+    addRequest("POST /v1/queues/{queue}/messages", idempotentSend);
+    addRequest("POST /v1/topics/{topic}/messages", idempotentSend);
     String headers =
         FloodData.HEADERS.keySet().stream()
             .map(name -> "'" + name + "':'v'")
