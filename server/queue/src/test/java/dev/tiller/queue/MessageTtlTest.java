@@ -107,6 +107,18 @@ class MessageTtlTest {
   }
 
   @Test
+  void leadersThatLastLessThanATickCountTowardsTheTtl() {
+    sendMessages(createExpiring("k", "m", 1500));
+    for (int leaderIndex = 0; leaderIndex < 10; leaderIndex++) {
+      cluster.loop.advanceMs(300);
+      sendMessages(createExpiring("other", "kept", 0));
+      cluster.failOver(DISPATCH);
+    }
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 2).drainMessages()).containsOnly("kept");
+  }
+
+  @Test
   void clockJumpExpiresNothing() {
     setQueueTtlMs(10_000);
     cluster.sendMessages(DISPATCH, "k", "m");

@@ -119,7 +119,11 @@ public final class ShardMetadata {
     if (runtime.catalog.hasFeatureLevel(FeatureLevel.V4)) {
       row.setFeatureLevel(Math.max(row.getFeatureLevel(), runtime.catalog.getFeatureLevel()));
     }
+    // A successor keeps the elapsed part of this tick. Otherwise frequent elections stop the clock.
+    long tickClockMs = row.getTickClockMs();
+    row.setTickClockMs(getPreciseTickClockMs());
     runtime.store.put(getRowKey(runtime.range.start()), row.build().toByteString());
+    row.setTickClockMs(tickClockMs);
   }
 
   /** Writes the row of a split's child. Children must be passed in descending order. */
