@@ -32,3 +32,23 @@ ElasticMQ also answers most invalid input with `InvalidAttributeValue`, accepts 
 
 boto3 1.43 and Celery 5.6 from conda-forge were run once, outside CI. Celery ran 51 tasks on a standard and a FIFO queue, with `acks_late`
 and one delayed retry, and each completed once.
+
+## Checks outside CI
+
+- With the invocation ID ignored, `FaultTest` fails with duplicates.
+- A deduplication ID was a duplicate after 290 s, and was stored again after 305 s.
+- A move task whose broker was killed was `FAILED` after 60 s, and no message was lost or repeated by the counts.
+- A purge of a million messages took 30 s on two loaded brokers, and succeeded at boto3's third retry.
+
+## Rate
+
+24 connections sent and then consumed 100,000 messages of 100 B in batches of ten. Three brokers and the client shared 4 cores of a heavily
+loaded machine, so these alternating runs, after one to warm up, give only a rough ratio. The target is 70%.
+
+| Messages/s | Native HTTP | SQS |
+|---|---|---|
+| Send | 49,400, 59,900, 72,400 | 41,000, 43,500, 49,500 |
+| Consume | 8,100, 10,200, 14,400 | 8,800, 10,700, 10,500 |
+
+An SQS send also reads and writes an idempotency record per message. Sends were at 49 to 68% in an earlier sitting, while messages were
+parsed and hashed on the gateway's one client thread. Moving that to the HTTP threads was not timed against the old code.
