@@ -4,9 +4,11 @@ import multiprocessing
 import os
 import unittest
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from http.client import HTTPConnection
 from itertools import count
+from typing import Any
 from unittest import mock
 
 import tiller
@@ -61,6 +63,41 @@ class ForkTest(unittest.TestCase):
 
     def test_call_that_continues_in_a_child_does_not_read_the_parents_response(self) -> None:
         self.check_fork_during_read("request")
+
+    def check_outcome_in_child(self, start_send: Callable[[], Future[Any]]) -> None:
+        """Forks in the sending thread after it connects, so that both processes continue a send."""
+        connect = HTTPConnection.connect
+        parent_id = os.getpid()
+        child_statuses: list[int] = []
+        futures: list[Future[Any]] = []
+
+        def exit_child(future: Future[Any]) -> None:
+            if os.getpid() != parent_id:
+                os._exit(0 if getattr(future.exception(), "code", "") == "OUTCOME_UNKNOWN" else 1)
+
+        def connect_and_fork(connection: HTTPConnection) -> None:
+            connect(connection)
+            wait_until(lambda: len(futures) > 0)
+            if os.getpid() == parent_id and not child_statuses and (child_id := os.fork()):
+                child_statuses.append(os.waitpid(child_id, 0)[1])
+
+        with mock.patch.object(HTTPConnection, "connect", connect_and_fork):
+            future = start_send()
+            future.add_done_callback(exit_child)
+            futures.append(future)
+            future.result(TIMEOUT_S)
+
+        self.assertEqual(child_statuses, [0])
+
+    def test_pending_send_of_the_parent_has_an_unknown_outcome_in_a_child(self) -> None:
+        producer = self.client.open_producer()
+        self.check_outcome_in_child(partial(producer.send, "queue", "key", "body"))
+
+    def test_idempotent_send_of_the_parent_has_an_unknown_outcome_in_a_child(self) -> None:
+        self.broker.routes["messages"] = lambda _: {"message_id": "1-1", "duplicate": False}
+        send = partial(self.client.send_idempotent, "queue", "key", "body", idempotency_key="1")
+        with ThreadPoolExecutor(1) as executor:
+            self.check_outcome_in_child(partial(executor.submit, send))
 
     def test_each_child_reads_the_state_of_its_own_key(self) -> None:
         self.broker.routes["state"] = lambda request: {"state": request.path.split("/")[-2]}

@@ -1,5 +1,6 @@
 """Producers: the buffering and batching of sends."""
 
+import os
 import threading
 import time
 from collections import deque
@@ -71,6 +72,7 @@ class Producer(Closeable):
         self._refusal: TillerError | None = None
         self._max_batch_bytes = MIN_BATCH_BYTES
         self._has_ended = False
+        self._process_id = os.getpid()
         self._aborted = threading.Event()
         self._delegate = ProcessLocal(self, self._reopen_in_child)
         self._thread = start_thread("producer", self._send_batches)
@@ -199,7 +201,11 @@ class Producer(Closeable):
             messages = [send.encoded for send in batch]
             self._session.store_messages(batch[0].queue, messages, deadline, self._aborted)
         except TillerError as error:
-            if _may_have_valid_sends(batch, get_refusal(error)):
+            if self._process_id != os.getpid():
+                # Under gevent this loop continues in a child, while the parent stores the sends.
+                unknown = TillerError("OUTCOME_UNKNOWN", "the send belongs to the parent process")
+                self._fail_pending_sends(unknown, unknown)
+            elif _may_have_valid_sends(batch, get_refusal(error)):
                 for part in self._split_batch(batch, get_refusal(error)):
                     self._store_batch(part)
             else:

@@ -211,7 +211,8 @@ class Transport:
 
     def _check_process(self) -> None:
         if self.is_inherited():
-            raise NotSentError("INVALID_REQUEST", "the request belongs to the parent process")
+            refusal = TillerError("CONFLICT", "the request belongs to the parent process")
+            raise mark_unconfirmed(refusal, "the parent process may complete the request")
 
     def _fail_over(self, index: int, error: TillerError) -> None:
         """Selects the successor of broker `index` if another broker may avoid `error`."""
