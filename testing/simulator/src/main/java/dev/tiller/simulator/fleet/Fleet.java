@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,9 +35,12 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An initialized cluster of production brokers on simulated machines of unequal speed. */
 final class Fleet {
+  private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
   private static final int ZONE_COUNT = 3;
   private static final int CLIENT_WAKEUP_NANOS = 100_000;
 
@@ -45,6 +49,7 @@ final class Fleet {
   private final ClientSettings.Tuning clientTuning;
   private final FrameCounts frameCounts = new FrameCounts(host -> host.startsWith("broker"));
   private final List<String> addresses;
+  private final List<String> clientHosts = new ArrayList<>();
   private final List<FleetBroker> brokers = new ArrayList<>();
 
   Fleet(Scheduler scheduler, FleetSpec spec, LinkModel links) {
@@ -65,6 +70,7 @@ final class Fleet {
   }
 
   SimulatedThread createClientThread(String host) {
+    clientHosts.add(host);
     return new SimulatedProcess(scheduler, host).createThread(CLIENT_WAKEUP_NANOS);
   }
 
@@ -114,6 +120,43 @@ final class Fleet {
             brokers,
             Comparator.comparingLong(broker -> broker.hardware().cores().getMeanUsedNanos()))
         .machine();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The handover ends at its deadline at the latest.
+  void injectFault(FleetFault.Kind kind) {
+    SimulatedBroker target = findBusiestBroker();
+    LOG.info("Injecting {} into {}", kind, target);
+    List<String> hosts = brokers.stream().map(broker -> broker.machine().toString()).toList();
+    int zoneIndex = hosts.indexOf(target.toString()) % ZONE_COUNT;
+    switch (kind) {
+      case KILL -> target.crashProcess(false);
+      case PAUSE -> target.getProcess().pauseForMs(FleetFault.DURATION_MS);
+      case PARTITION -> isolateHosts(List.of(target.toString()), hosts);
+      case ZONE_PARTITION ->
+          isolateHosts(
+              IntStream.range(0, hosts.size())
+                  .filter(index -> index % ZONE_COUNT == zoneIndex)
+                  .mapToObj(hosts::get)
+                  .toList(),
+              hosts);
+      case STOP ->
+          Objects.requireNonNull(target.findBroker())
+              .getControlAgent()
+              .handOverLeadership()
+              .thenRun(() -> scheduler.scheduleAfterMs(1, () -> target.crashProcess(false)));
+    }
+  }
+
+  private void isolateHosts(List<String> isolatedHosts, List<String> brokerHosts) {
+    List<String> otherHosts = new ArrayList<>(brokerHosts);
+    otherHosts.removeAll(isolatedHosts);
+    otherHosts.addAll(clientHosts);
+    for (String isolatedHost : isolatedHosts) {
+      for (String otherHost : otherHosts) {
+        network.blockPath(isolatedHost, otherHost, FleetFault.DURATION_MS);
+        network.blockPath(otherHost, isolatedHost, FleetFault.DURATION_MS);
+      }
+    }
   }
 
   SimulatedBroker getBroker(int index) {

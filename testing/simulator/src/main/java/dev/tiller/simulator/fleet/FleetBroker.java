@@ -1,5 +1,6 @@
 package dev.tiller.simulator.fleet;
 
+import dev.tiller.broker.Broker;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.runtime.Hardware;
@@ -10,7 +11,6 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -40,15 +40,15 @@ record FleetBroker(SimulatedBroker machine, double speed, Hardware hardware, Met
         counts.put(name, counter.count());
       }
     }
+    Broker broker = machine.findBroker();
     return new Sample(
         hardware.cores().getMeanUsedNanos(),
         hardware.disk().getMeanUsedNanos(),
         machine.getLoops().stream().map(SimulatedThread::getBusyNanos).toList(),
         counts,
-        Objects.requireNonNull(machine.findBroker())
-            .getReplicaHost()
-            .getReplicaManager()
-            .listReplicas());
+        broker == null
+            ? CompletableFuture.completedFuture(List.of())
+            : broker.getReplicaHost().getReplicaManager().listReplicas());
   }
 
   /** Returns the activity since {@code start}, which was taken {@code elapsedNanos} ago. */

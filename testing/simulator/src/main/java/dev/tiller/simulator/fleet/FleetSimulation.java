@@ -38,6 +38,7 @@ public final class FleetSimulation {
   private final FleetSpec spec;
   private final Scheduler scheduler;
   private long slowdownIntervalMs;
+  private @Nullable FleetFault fault;
   private long loadStartMs = Long.MAX_VALUE;
 
   public FleetSimulation(FleetSpec spec) {
@@ -57,6 +58,10 @@ public final class FleetSimulation {
     slowdownIntervalMs = intervalMs;
   }
 
+  public void setFault(FleetFault fault) {
+    this.fault = fault;
+  }
+
   /** Runs {@code plans} side by side, each with its own clients. Call it once. */
   public Result runLoads(List<LoadPlan> plans, @Nullable PeriodicPause pause) {
     JitteryLinks links = new JitteryLinks(scheduler, spec);
@@ -70,6 +75,10 @@ public final class FleetSimulation {
     if (pause != null) {
       scheduler.scheduleAfterMs(
           pause.startMs(), () -> repeatPause(fleet.findBusiestBroker(), pause));
+    }
+    if (fault != null) {
+      FleetFault.Kind kind = fault.kind();
+      scheduler.scheduleAfterMs(fault.startMs(), () -> fleet.injectFault(kind));
     }
     Schedule schedule = plans.get(0).schedule();
     List<FleetActivity> steps = new ArrayList<>();

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
 import dev.tiller.cli.common.Seconds;
 import dev.tiller.gateway.json.JsonOutput;
+import dev.tiller.simulator.fleet.FleetFault;
 import dev.tiller.simulator.fleet.FleetSimulation;
 import dev.tiller.simulator.fleet.FleetSpec;
 import dev.tiller.verifier.load.LoadPlan;
@@ -59,6 +60,19 @@ public final class SimulateFleetCommand implements Callable<Integer> {
       description = "Slow a random broker's cores and network for 5 to 15 s at this interval.")
   private @Nullable Double slowdownIntervalSeconds;
 
+  @Option(
+      names = "--fault",
+      paramLabel = "KIND",
+      description = "Fail the busiest broker once: ${COMPLETION-CANDIDATES}.")
+  private FleetFault.@Nullable Kind faultKind;
+
+  @Option(
+      names = "--fault-at",
+      paramLabel = "SECONDS",
+      converter = Seconds.class,
+      description = "The time of the fault, from the end of the warm-up. Default: 0.")
+  private double faultAtSeconds;
+
   @Option(names = "--timeline", description = "Also print each second.")
   private boolean timeline;
 
@@ -91,6 +105,10 @@ public final class SimulateFleetCommand implements Callable<Integer> {
     FleetSimulation simulation = new FleetSimulation(spec);
     if (slowdownIntervalSeconds != null) {
       simulation.enableSlowdowns(Math.round(slowdownIntervalSeconds * 1000));
+    }
+    if (faultKind != null) {
+      long warmupMs = plans.get(0).schedule().steps().get(0).startUs() / 1000;
+      simulation.setFault(new FleetFault(faultKind, warmupMs + Math.round(faultAtSeconds * 1000)));
     }
     configureLogging(simulation);
     FleetSimulation.Result result = simulation.runLoads(plans, parsePause(plans.get(0).schedule()));
