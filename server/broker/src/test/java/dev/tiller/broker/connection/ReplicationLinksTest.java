@@ -41,6 +41,23 @@ class ReplicationLinksTest {
     assertThat(connection.closed).isFalse();
   }
 
+  @Test
+  void keepsLinkWhoseFirstFrameAfterAnIdlePeriodFollowsABurst() {
+    FakeConnection outgoing = openUnwritableLink();
+    FakeConnection incoming = new FakeConnection(outgoing.handler);
+    incoming.frameListener = () -> outgoing.handler.onFrame(SharedBuffer.EMPTY);
+    ConfirmationSender confirmationSender = new ConfirmationSender(incoming);
+    for (int frameIndex = 0; frameIndex < 3; frameIndex++) {
+      links.send(0, PEER_ID, List.of());
+      confirmationSender.confirmFrame();
+    }
+    loop.advanceMs(10L * ReplicationLinks.CONFIRMATION_INTERVAL_MS);
+
+    links.send(0, PEER_ID, List.of());
+
+    assertThat(outgoing.closed).isFalse();
+  }
+
   private FakeConnection openUnwritableLink() {
     links.send(0, PEER_ID, List.of());
     return connections.get(0);
@@ -71,6 +88,7 @@ class ReplicationLinksTest {
 
   private final class FakeConnection implements Connection {
     final ConnectionHandler handler;
+    Runnable frameListener = () -> {};
     boolean closed;
 
     FakeConnection(ConnectionHandler handler) {
@@ -83,7 +101,9 @@ class ReplicationLinksTest {
     }
 
     @Override
-    public void send(List<SharedBuffer> parts) {}
+    public void send(List<SharedBuffer> parts) {
+      frameListener.run();
+    }
 
     @Override
     public boolean isWritable() {
