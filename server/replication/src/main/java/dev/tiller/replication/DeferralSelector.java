@@ -43,6 +43,13 @@ final class DeferralSelector {
         (voterId, lag) -> lag.recordSentIndex(sentIndexByVoter.applyAsLong(voterId)));
   }
 
+  void recordReset(int voterId) {
+    VoterLag lag = lagsByVoter.get(voterId);
+    if (lag != null) {
+      lag.recordReset(node.getLastIndex());
+    }
+  }
+
   void forgetLags() {
     lagsByVoter.clear();
   }

@@ -98,6 +98,12 @@ final class DeferredAppends {
     deferredVoterIds = List.of();
   }
 
+  /** Keeps the next tick from deferring the remaining voters in favour of {@code brokerId}. */
+  void onPeerReset(int brokerId) {
+    selector.recordReset(brokerId);
+    stopDeferring();
+  }
+
   void close() {
     queues.forEach(DeferredRequests::discardRequests);
     stopDeferring();

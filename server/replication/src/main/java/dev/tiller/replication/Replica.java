@@ -243,7 +243,7 @@ final class Replica {
   }
 
   void onPeerReset(int brokerId) {
-    deferredAppends.stopDeferring();
+    deferredAppends.onPeerReset(brokerId);
     node.onConnectionReset(brokerId);
     advance();
   }

@@ -11,6 +11,7 @@ final class VoterLag {
   private final LongArrayFIFOQueue unflushedIndexes = new LongArrayFIFOQueue();
 
   private long flushedIndex;
+  private long resetIndex = -1;
   private boolean isStalled;
   private int lagTicks;
   private int peakLagTicks;
@@ -30,6 +31,14 @@ final class VoterLag {
     }
   }
 
+  /**
+   * Makes a disconnected voter the slowest until it flushes an entry after {@code lastIndex}. Its
+   * lag would show only after a tick.
+   */
+  void recordReset(long lastIndex) {
+    resetIndex = lastIndex;
+  }
+
   /** Ends a tick. */
   void recordSentIndex(long sentIndex) {
     if (unflushedIndexes.size() < MEMORY_TICKS) {
@@ -42,7 +51,7 @@ final class VoterLag {
   }
 
   int getPeakLagTicks() {
-    return peakLagTicks;
+    return flushedIndex <= resetIndex ? MEMORY_TICKS : peakLagTicks;
   }
 
   /** Returns whether the voter had entries to flush throughout the last tick, and flushed none. */

@@ -80,6 +80,20 @@ class DeferredAppendsTest {
   }
 
   @Test
+  void crashOfTheSynchronousFollowerDelaysNoCommit() {
+    // Broker 2 flushes what it was sent at the last tick, so the next tick measures no lag.
+    long omittedBytes = leader.getMetric("omitted.bytes");
+    while (leader.getMetric("omitted.bytes") == omittedBytes) {
+      incrementCounter();
+    }
+    incrementCounter();
+
+    cluster.getBroker(2).crash();
+
+    assertThat(countDelayedCommitsDuringTicks(5)).isZero();
+  }
+
+  @Test
   void transferToTheDeferredVoterDoesNotWaitForATick() {
     long startMs = cluster.getTimeMs();
 
