@@ -65,6 +65,8 @@ final class Election {
   private long slowTransferTimeoutTicks = SLOW_TRANSFER_TIMEOUT_TICKS;
   private long slowTransferExpiryTick;
   private @Nullable RaftMessage unansweredVoteRequest;
+  private @Nullable RaftMessage refusedPreVote;
+  private long refusedPreVoteTick;
 
   Election(LocalReplica local, RandomGenerator random) {
     this.local = local;
@@ -169,6 +171,10 @@ final class Election {
     }
     boolean isEligible =
         message.term() >= log.getCurrentTerm() && !position.isBefore(log.getAcknowledgedPosition());
+    if (hasActiveLeader && request.preVote()) {
+      refusedPreVote = message;
+      refusedPreVoteTick = currentTick;
+    }
     if (!hasActiveLeader && hasPriorityOver(message, position)) {
       sendResponse(message, false);
       campaignAgainst(message);
@@ -180,6 +186,20 @@ final class Election {
       if (isEligible && role == Role.PRE_CANDIDATE && !winsTieBreak(message, position)) {
         yieldTo(message.senderId());
       }
+    }
+  }
+
+  /**
+   * Handles again a pre-vote that arrived just before this replica lost its leader. Its sender
+   * would otherwise wait for a tick, because a replica with an incomplete log starts no campaign.
+   */
+  void repeatRefusedPreVote() {
+    RaftMessage message = refusedPreVote;
+    refusedPreVote = null;
+    if (message != null
+        && currentTick - refusedPreVoteTick <= 1
+        && message.body() instanceof VoteRequest request) {
+      onVoteRequest(message, request, /* hasActiveLeader= */ false);
     }
   }
 

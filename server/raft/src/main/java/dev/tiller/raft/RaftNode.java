@@ -169,6 +169,7 @@ public final class RaftNode {
     } else if (replicaId == follower.getLeaderId()) {
       follower.forgetLeader();
       startElection();
+      election.repeatRefusedPreVote();
     }
   }
 

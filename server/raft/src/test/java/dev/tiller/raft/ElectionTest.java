@@ -4,6 +4,7 @@ import static dev.tiller.raft.TestCluster.CONVERGENCE_MS;
 import static dev.tiller.raft.TestCluster.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,27 @@ class ElectionTest {
             voterCount, failingCluster -> failingCluster.getReplica(1).setPaused(true));
 
     assertThat(durationsMs[P99_INDEX]).isLessThan(1550);
+  }
+
+  @Test
+  void preVoteThatPrecedesTheVotersOwnResetIsGrantedWithoutARepetition() {
+    // Replica 3 has the shorter log and, like one with an incomplete log, requests no pre-vote.
+    cluster.dropFilter = envelope -> envelope.involves(1) && envelope.involves(3);
+    cluster.getReplica(1).proposeEntry("x");
+    cluster.advanceTime(5);
+    cluster.getReplica(1).crash();
+    cluster.dropFilter =
+        envelope -> envelope.getSenderId() == 3 && envelope.message().isPreVoteRequest();
+    List<Envelope> messages = cluster.recordMessages();
+    cluster.getNode(2).onConnectionReset(1);
+    cluster.advanceTime(3);
+
+    cluster.getNode(3).onConnectionReset(1);
+
+    assertThat(cluster.waitForLeader().id).isEqualTo(2);
+    assertThat(messages)
+        .filteredOn(envelope -> envelope.receiverId() == 3 && envelope.message().isPreVoteRequest())
+        .hasSize(1);
   }
 
   @Test
