@@ -7,12 +7,16 @@ import org.jspecify.annotations.Nullable;
 /** Yields the committed entries in order, reading back those that are not in memory. */
 final class ApplyCursor {
   private final RaftLog log;
+  private final LogReadSizer readSizer;
+  private final long maxReadBytes;
   private final ArrayDeque<Entry> readBuffer = new ArrayDeque<>(0);
   private long appliedIndex;
   private ReadState readState = ReadState.IDLE;
 
-  ApplyCursor(RaftLog log) {
+  ApplyCursor(RaftLog log, RaftSettings settings) {
     this.log = log;
+    readSizer = new LogReadSizer(log::getAppendedBytes, settings.maxAppendBytes());
+    maxReadBytes = settings.maxAppendBytes() + settings.maxInflightBytes();
     appliedIndex = log.getCommitIndex();
   }
 
@@ -34,7 +38,11 @@ final class ApplyCursor {
     }
     if (readState == ReadState.IDLE) {
       readState = ReadState.PENDING;
-      log.readEntries(appliedIndex + 1, log.getCommitIndex(), this::onEntriesRead);
+      log.readEntries(
+          appliedIndex + 1,
+          log.getCommitIndex(),
+          readSizer.startRead(maxReadBytes),
+          this::onEntriesRead);
     }
     return null;
   }

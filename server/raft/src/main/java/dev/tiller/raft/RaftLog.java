@@ -23,6 +23,7 @@ final class RaftLog {
   private long termWriteSequence;
   private long flushedWriteSequence;
   private long flushWaitTicks;
+  private long appendedBytes;
 
   RaftLog(
       RaftSettings settings, RaftHost host, SnapshotMetadata checkpoint, RecoveredState recovered) {
@@ -64,6 +65,10 @@ final class RaftLog {
 
   long getDurableIndex() {
     return durableIndex;
+  }
+
+  long getAppendedBytes() {
+    return appendedBytes;
   }
 
   long getCachedBytes() {
@@ -153,6 +158,7 @@ final class RaftLog {
     }
     metadata.appendEntry(entry);
     lastWriteSequence++;
+    appendedBytes += entry.getSizeBytes();
     cache.addLast(entry, lastWriteSequence);
     host.persistEntry(entry, lastWriteSequence);
   }
@@ -201,11 +207,11 @@ final class RaftLog {
   }
 
   /** Reads evicted entries from {@code firstIndex}. An empty result asks for a later retry. */
-  void readEntries(long firstIndex, long maxIndex, Consumer<List<Entry>> callback) {
+  void readEntries(long firstIndex, long maxIndex, int maxBytes, Consumer<List<Entry>> callback) {
     host.readEntries(
         firstIndex,
         Math.min(maxIndex, cache.getFirstIndex() - 1),
-        settings.maxAppendBytes(),
+        maxBytes,
         entries -> callback.accept(containsEntries(firstIndex, entries) ? entries : List.of()));
   }
 

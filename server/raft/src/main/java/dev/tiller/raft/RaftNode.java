@@ -58,7 +58,7 @@ public final class RaftNode {
       ProcessClaim claim) {
     log = new RaftLog(settings, host, checkpoint, recovered);
     local = new LocalReplica(replicaId, settings, host, random, log, verification, claim);
-    applyCursor = new ApplyCursor(log);
+    applyCursor = new ApplyCursor(log, settings);
     follower = new Follower(local);
     election = new Election(local, random);
     // A log behind its tombstone may predate the entries that added other voters.
@@ -425,6 +425,11 @@ public final class RaftNode {
 
   public long getLastIndex() {
     return log.getLastIndex();
+  }
+
+  /** Returns the total size of the entries that this node has appended since its creation. */
+  public long getAppendedBytes() {
+    return log.getAppendedBytes();
   }
 
   /** Returns the index up to which the local log is flushed. */

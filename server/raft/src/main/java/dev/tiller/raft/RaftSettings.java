@@ -4,7 +4,8 @@ package dev.tiller.raft;
  * Timeouts and size limits of a {@link RaftNode}. A leader sends heartbeats on every tick.
  *
  * @param electionTicks minimum election timeout; each timeout is drawn from 1 to 1.5 times this
- * @param maxAppendBytes size at which an append request or a WAL read takes no further entry
+ * @param maxAppendBytes size at which an append request takes no further entry, and the base size
+ *     of a WAL read
  * @param maxInflightBytes unacknowledged bytes per follower at which the leader stops sending
  * @param maxCachedBytes bytes of entries in memory above which flushed entries are evicted
  */

@@ -5,6 +5,7 @@ import dev.tiller.raft.RaftMessage.AppendResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * Sends the leader's log to one follower. While the follower's position is known, entries are
@@ -16,6 +17,7 @@ final class Replicator {
   private final LocalReplica local;
   private final RaftLog log;
   private final FollowerProgress progress;
+  private final LogReadSizer readSizer;
   private final ArrayDeque<InflightRequest> inflightRequests = new ArrayDeque<>();
   private long inflightBytes;
   private long nextIndex;
@@ -27,6 +29,7 @@ final class Replicator {
     this.local = local;
     this.log = local.getLog();
     progress = new FollowerProgress(followerId, local.getSettings().electionTicks());
+    readSizer = new LogReadSizer(log::getAppendedBytes, local.getSettings().maxAppendBytes());
     nextIndex = log.getLastIndex() + 1;
   }
 
@@ -80,21 +83,28 @@ final class Replicator {
       if (!log.isCached(nextIndex)) {
         if (readState == ReadState.IDLE) {
           readState = ReadState.PENDING;
-          log.readEntries(nextIndex, log.getLastIndex(), this::onEntriesRead);
+          int readBytes =
+              readSizer.startRead(local.getSettings().maxInflightBytes() - inflightBytes);
+          log.readEntries(nextIndex, log.getLastIndex(), readBytes, this::onEntriesRead);
         }
         return;
       }
-      List<Entry> entries = new ArrayList<>(1);
-      long sizeBytes = 0;
-      for (long index = nextIndex;
-          index <= log.getLastIndex() && sizeBytes < local.getSettings().maxAppendBytes();
-          index++) {
-        Entry entry = log.getCachedEntry(index);
-        entries.add(entry);
-        sizeBytes += entry.getSizeBytes();
-      }
-      sendRequest(entries);
+      sendNextEntries(log.getLastIndex(), log::getCachedEntry);
     }
+  }
+
+  /** Sends one request with entries from {@code nextIndex} up to at most {@code lastIndex}. */
+  private void sendNextEntries(long lastIndex, LongFunction<Entry> entryByIndex) {
+    List<Entry> entries = new ArrayList<>(1);
+    long sizeBytes = 0;
+    for (long index = nextIndex;
+        index <= lastIndex && sizeBytes < local.getSettings().maxAppendBytes();
+        index++) {
+      Entry entry = entryByIndex.apply(index);
+      entries.add(entry);
+      sizeBytes += entry.getSizeBytes();
+    }
+    sendRequest(entries);
   }
 
   private void onAccepted(AppendResponse response) {
@@ -132,7 +142,11 @@ final class Replicator {
   private void onEntriesRead(List<Entry> entries) {
     readState = ReadState.ofResult(entries);
     if (isPipelining && !entries.isEmpty() && entries.get(0).index() == nextIndex) {
-      sendRequest(entries);
+      long firstIndex = nextIndex;
+      long lastIndex = firstIndex + entries.size() - 1;
+      while (nextIndex <= lastIndex) {
+        sendNextEntries(lastIndex, index -> entries.get((int) (index - firstIndex)));
+      }
     }
     sendEntries();
   }

@@ -156,10 +156,11 @@ final class SnapshotSender {
     int windowChunks = replica.node.isGroupAvailable() ? 1 : settings.urgentWindowChunks();
     if (source.hasPendingChanges()) {
       // Changes must keep up with the log, so they have its window.
-      if (inflightChunks * settings.chunkBytes() < host.settings.raft().maxInflightBytes()
-          && source.canReadChanges()) {
+      long windowBytes =
+          host.settings.raft().maxInflightBytes() - inflightChunks * settings.chunkBytes();
+      if (windowBytes > 0 && source.canReadChanges()) {
         isReading = true;
-        source.readChanges(this::onChunksRead, this::close);
+        source.readChanges(windowBytes, this::onChunksRead, this::close);
       }
     } else if (source.isStateOutdated() && (source.hasReadRows() || areRowsPending())) {
       // A state yields some rows unless earlier ones are pending, so the transfer ends.

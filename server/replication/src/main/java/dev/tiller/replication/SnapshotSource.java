@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.raft.Entry;
+import dev.tiller.raft.LogReadSizer;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SnapshotChunk;
@@ -35,6 +36,7 @@ final class SnapshotSource {
   private final Limits limits;
   private final KeyRange range;
   private final SnapshotReader reader;
+  private final LogReadSizer changeReadSizer;
 
   /** The log index of the state from which rows are read. */
   private long stateIndex;
@@ -67,6 +69,7 @@ final class SnapshotSource {
     this.limits = limits;
     range = rows.getRange();
     reader = new SnapshotReader(range, limits.chunkBytes(), hashSeed);
+    changeReadSizer = new LogReadSizer(node::getAppendedBytes, limits.maxBatchBytes());
     forwardedIndex = node.getAppliedIndex();
   }
 
@@ -133,12 +136,16 @@ final class SnapshotSource {
         onDamage);
   }
 
-  /** Reads part of the pending changes, or runs {@code onReleased} if the WAL lacks them. */
-  void readChanges(Consumer<List<SnapshotChunk.Builder>> callback, Runnable onReleased) {
+  /**
+   * Reads part of the pending changes, or runs {@code onReleased} if the WAL lacks them. {@code
+   * windowBytes} is the unused part of the sender's window.
+   */
+  void readChanges(
+      long windowBytes, Consumer<List<SnapshotChunk.Builder>> callback, Runnable onReleased) {
     log.readEntries(
         forwardedIndex + 1,
         Math.min(stateIndex, node.getDurableIndex()),
-        limits.maxBatchBytes(),
+        changeReadSizer.startRead(limits.maxBatchBytes() + windowBytes),
         entries -> {
           if (entries.isEmpty()) {
             onReleased.run();

@@ -97,6 +97,33 @@ class CatchUpScenarioTest {
         createPipelinesWithRetention(8192).findFirst().orElseThrow(), broker -> {});
   }
 
+  /** The disks write quickly, but the leader appends several entries per step of the transfer. */
+  @Test
+  void snapshotCompletesAlthoughTheLogGrowsByMoreThanABatchPerStep() {
+    Pipeline pipeline =
+        Pipeline.createConfiguredPipelines(
+                Map.of(
+                    "replication.disk.max-retained-wal-bytes", "200000",
+                    "replication.snapshots.chunk-bytes", "4096",
+                    "replication.snapshots.bytes-per-second", "100000",
+                    "replication.raft.max-inflight-bytes", "65536",
+                    "replication.max-batch-bytes", "512"))
+            .findFirst()
+            .orElseThrow();
+    Producer producer = storeStates(pipeline);
+    SimulatedBroker emptied = pipeline.listReplicas(INPUT).get(2);
+    pipeline.listBrokers().forEach(broker -> broker.setReadDelayMs(SEND_INTERVAL_MS / 2));
+
+    emptied.crashProcess(false);
+    emptied.getDisk().eraseData();
+    emptied.startProcess();
+    sendMessages(pipeline, producer, LOAD_DURATION_MS / SEND_INTERVAL_MS);
+
+    assertThat(pipeline.readCounter("tiller.replication.snapshots.aborted")).isZero();
+    ClusterStatus.Shard shard = pipeline.findShard(INPUT);
+    assertThat(shard.health()).as(shard.reason()).isEqualTo(ClusterStatus.Health.HEALTHY);
+  }
+
   private static void verifyCatchUpUnderLoad(Pipeline pipeline, Consumer<SimulatedBroker> fault) {
     Producer producer = storeStates(pipeline);
     SimulatedBroker emptied = pipeline.listReplicas(INPUT).get(2);

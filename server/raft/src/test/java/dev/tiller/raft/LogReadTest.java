@@ -1,0 +1,56 @@
+package dev.tiller.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The log grows by 500 bytes during each disk operation, and {@code maxAppendBytes} is 200. */
+class LogReadTest {
+  private static final RaftSettings SETTINGS = new RaftSettings(10, 200, 5000, 300);
+  private static final String PAYLOAD = "p".repeat(100);
+  private static final int DISK_DELAY_MS = 5;
+  private static final int MAX_LAG_ENTRIES = 50;
+
+  private final TestCluster cluster = TestCluster.startWithLeader(3, SETTINGS, 1);
+  private final RaftNode leader = cluster.getNode(1);
+
+  @Test
+  void replicasApplyEvictedEntriesAsFastAsTheyAreAppended() {
+    proposeEntriesForMs(1000);
+
+    for (int replicaId = 1; replicaId <= 3; replicaId++) {
+      assertThat(leader.getLastIndex() - cluster.getNode(replicaId).getAppliedIndex())
+          .as("unapplied entries of replica %d", replicaId)
+          .isLessThan(MAX_LAG_ENTRIES);
+    }
+  }
+
+  @Test
+  void followerCatchesUpFromTheWalInRequestsOfLimitedSize() {
+    cluster.getReplica(3).setDiskStalled(true);
+    proposeEntriesForMs(200);
+    cluster.getReplica(3).setDiskStalled(false);
+    List<Envelope> messages = cluster.recordMessages();
+
+    proposeEntriesForMs(1000);
+
+    assertThat(leader.getLastIndex() - cluster.getNode(3).getLastIndex())
+        .isLessThan(MAX_LAG_ENTRIES);
+    assertThat(cluster.eventCounts).doesNotContainKey("snapshot");
+    assertThat(messages)
+        .noneMatch(
+            envelope ->
+                envelope.message().body() instanceof AppendRequest request
+                    && request.entries().size() > SETTINGS.maxAppendBytes() / PAYLOAD.length());
+  }
+
+  private void proposeEntriesForMs(int durationMs) {
+    cluster.diskDelayMs = () -> DISK_DELAY_MS;
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      cluster.getReplica(1).proposeEntry(PAYLOAD);
+      cluster.advanceTime(1);
+    }
+  }
+}
