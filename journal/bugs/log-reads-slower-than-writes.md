@@ -19,8 +19,14 @@ But the first follower acknowledged every entry at once, and the second receiver
 By calculation, the defaults reach that limit when one shard writes 200 MB/s and a read takes 5 ms.
 
 **Fix.** `LogReadSizer` adds to each read the bytes that were appended since the previous one, up to `max-inflight-bytes`. The reader
-then gains its base size per read. Append requests keep their size. Both seeds pass on fc1ca81b with this change alone.
+then gains its base size per read. Append requests keep their size. Both seeds pass on fc1ca81b with this change alone, and so do seven more
+that stalled on ca894159. Those seven were not traced, and any change of timing alters a seed's course.
+
+**A second cause** then failed seed 34000326, one of 500, and there the first guess was close. Two learners stayed up to 150 entries behind and got a
+snapshot again and again. They had the same window as the voter whose flushes paced the shard, so they could match its speed but not exceed it. A follower that
+flushes requests while committed entries are still unsent now has twice the window. The seed also passes if that starts only 30 s into a
+leadership, which leaves its course unchanged until the stall. A follower with more than twice the quorum's latency can still stay behind a saturated shard.
 
 **Rejected, not built.** Always reading a whole window: after a restart, every replica would read 12 MiB at once instead of 1 MiB.
 
-**Tests.** `LogReadTest`, and `CatchUpScenarioTest.snapshotCompletesAlthoughTheLogGrowsByMoreThanABatchPerStep`, which aborts 8 transfers without the fix.
+**Tests.** `LogReadTest`, whose follower stays 626 entries behind with one window, and `CatchUpScenarioTest.snapshotCompletesAlthoughTheLogGrowsByMoreThanABatchPerStep`, which aborts 8 transfers without the fix.

@@ -6,7 +6,8 @@ package dev.tiller.raft;
  * @param electionTicks minimum election timeout; each timeout is drawn from 1 to 1.5 times this
  * @param maxAppendBytes size at which an append request takes no further entry, and the base size
  *     of a WAL read
- * @param maxInflightBytes unacknowledged bytes per follower at which the leader stops sending
+ * @param maxInflightBytes unacknowledged bytes per follower at which the leader stops sending;
+ *     twice as many for one that is catching up
  * @param maxCachedBytes bytes of entries in memory above which flushed entries are evicted
  */
 public record RaftSettings(

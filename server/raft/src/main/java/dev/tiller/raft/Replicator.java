@@ -12,6 +12,12 @@ import java.util.function.LongFunction;
  * pipelined up to a byte limit; otherwise heartbeats probe for it.
  */
 final class Replicator {
+  /**
+   * The followers of a saturated shard's quorum use their whole windows, so one with the same
+   * window would never reach them.
+   */
+  private static final int CATCH_UP_WINDOW_FACTOR = 2;
+
   private record InflightRequest(long lastIndex, long sizeBytes) {}
 
   private final LocalReplica local;
@@ -23,6 +29,10 @@ final class Replicator {
   private long nextIndex;
   private boolean isPipelining = true;
   private boolean isSendingSnapshot;
+
+  /** Whether committed entries were still unsent when the follower last flushed a request. */
+  private boolean isCatchingUp;
+
   private ReadState readState = ReadState.IDLE;
 
   Replicator(LocalReplica local, int followerId) {
@@ -77,20 +87,21 @@ final class Replicator {
 
   void sendEntries() {
     probeIfCompacted();
-    while (isPipelining
-        && nextIndex <= log.getLastIndex()
-        && inflightBytes < local.getSettings().maxInflightBytes()) {
+    while (isPipelining && nextIndex <= log.getLastIndex() && inflightBytes < getWindowBytes()) {
       if (!log.isCached(nextIndex)) {
         if (readState == ReadState.IDLE) {
           readState = ReadState.PENDING;
-          int readBytes =
-              readSizer.startRead(local.getSettings().maxInflightBytes() - inflightBytes);
+          int readBytes = readSizer.startRead(getWindowBytes() - inflightBytes);
           log.readEntries(nextIndex, log.getLastIndex(), readBytes, this::onEntriesRead);
         }
         return;
       }
       sendNextEntries(log.getLastIndex(), log::getCachedEntry);
     }
+  }
+
+  private long getWindowBytes() {
+    return local.getSettings().maxInflightBytes() * (isCatchingUp ? CATCH_UP_WINDOW_FACTOR : 1);
   }
 
   /** Sends one request with entries from {@code nextIndex} up to at most {@code lastIndex}. */
@@ -114,6 +125,7 @@ final class Replicator {
     while (!inflightRequests.isEmpty()
         && inflightRequests.element().lastIndex() <= progress.getMatchIndex()) {
       inflightBytes -= inflightRequests.remove().sizeBytes();
+      isCatchingUp = nextIndex <= log.getCommitIndex();
     }
     if (!isPipelining || response.acceptedIndex() >= nextIndex) {
       isPipelining = true;

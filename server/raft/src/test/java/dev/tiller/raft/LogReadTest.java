@@ -6,7 +6,7 @@ import dev.tiller.raft.RaftMessage.AppendRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The log grows by 500 bytes during each disk operation, and {@code maxAppendBytes} is 200. */
+/** The log grows by at least 500 bytes per disk operation, and {@code maxAppendBytes} is 200. */
 class LogReadTest {
   private static final RaftSettings SETTINGS = new RaftSettings(10, 200, 5000, 300);
   private static final String PAYLOAD = "p".repeat(100);
@@ -44,6 +44,30 @@ class LogReadTest {
             envelope ->
                 envelope.message().body() instanceof AppendRequest request
                     && request.entries().size() > SETTINGS.maxAppendBytes() / PAYLOAD.length());
+  }
+
+  @Test
+  void followerCatchesUpWhileTheQuorumUsesItsWholeWindow() {
+    cluster.diskDelayMs = () -> DISK_DELAY_MS;
+    cluster.getReplica(3).setDiskStalled(true);
+    saturateWindowForMs(300);
+    cluster.getReplica(3).setDiskStalled(false);
+
+    saturateWindowForMs(1500);
+
+    assertThat(leader.getCommitIndex() - cluster.getNode(3).getLastIndex())
+        .isLessThan(MAX_LAG_ENTRIES);
+    assertThat(cluster.eventCounts).doesNotContainKey("snapshot");
+  }
+
+  private void saturateWindowForMs(int durationMs) {
+    long windowEntryCount = SETTINGS.maxInflightBytes() / PAYLOAD.length();
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      while (leader.getLastIndex() - leader.getCommitIndex() < 2 * windowEntryCount) {
+        cluster.getReplica(1).proposeEntry(PAYLOAD);
+      }
+      cluster.advanceTime(1);
+    }
   }
 
   private void proposeEntriesForMs(int durationMs) {
