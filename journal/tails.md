@@ -44,6 +44,21 @@ The target of 160,000 commits/s at 65 µs and 10 KB is far off.
 
 At 8,000 commits/s on a loaded machine, both builds took about 340 µs and 21 KB, so such runs show nothing.
 
+### With values that stay in the log
+
+The same setup with 15 s measured, on top of the patch that leaves large values in the log, and with `TAIL` among its referenced tables.
+
+| | That patch alone | With tails |
+|---|---|---|
+| CPU per commit, µs | Timed out after 88 s, 160.5, 201.1 | 126.7, 147.1, 164.4 |
+| Disk per commit, KB | 10.8, 17.6 | 12.8, 11.2, 13.1 |
+| Commits/s, thousands | 56.4, 24.1 | 30.0, 50.3, 38.2 |
+| Longest stall, s | 1.4, 1.5 | 12.3, 4.7, 11.8 |
+| Slow flushes | 9, 20 | 27, 12, 15 |
+
+Both builds held 30,000 sends/s for 15-35 s, and then sends and commits fell together, with slow flushes and, in most runs, reads that waited 3-11 s. So the fall of the sends
+is not particular to tails, and the shared disk is the likely limit; no disk counters were taken. **The stalls are far longer with tails**, for an unknown reason. The first measurement had none above 2.5 s.
+
 ## What went wrong
 
 - At first a page was due after a number of grants. A hot key's messages filled those pages, and a new key behind them waited for 150 grants. The count now restarts only when a key gets its first message.
@@ -55,11 +70,12 @@ At 8,000 commits/s on a loaded machine, both builds took about 340 µs and 21 KB
 `tiller chaos` passed once, with 5 s of lag, 4 power losses, 4 kills, moves and splits. The simulator catches the planted bug `message-overtakes-tail` at its fourth seed.
 Of 1,500 seeds of an early build, 15 exceeded the entry size check, which then ignored the copies of topics, and one hit a race in the quota scan; both have since been fixed on their own. In one,
 a move never caught up with its shard's writes, of which tail rows were under 7%. Of the next 1,000, one had the quota's symptom.
+Of 1,000 on the patch's base, seed 4104684 failed because a paused broker was not drained, which was not examined.
 `DeliverableKeysTest`, `OldestAgeTest` and `QueueReportScenarioTest` test scans of key rows, so the patch keeps tails from starting in some of their cases.
 
 ## What remains
 
-- Find why sends fell in two runs, and measure with bodies that are written once.
+- Explain seed 4104684 and the long stalls, and measure with a disk per broker.
 - `KeyPager`'s cycles and `OldestMessageFinder` stay, because backlogs of earlier formats, splits and redrives still produce many key rows.
 - A split inside a queue copies its whole tail first. All rows of a tail have one route key, so they do not guide the choice of a split key by size.
 - A key whose messages are far apart in the tail gets shorter runs than before.
