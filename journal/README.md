@@ -22,6 +22,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [client-producer-sessions.md](client-producer-sessions.md) | Producer sessions in the client |
 | [commit-window.md](commit-window.md) | Bounding commits in flight |
 | [cost-of-bug-fixes.md](cost-of-bug-fixes.md) | What the fixes of protocol 3 cost |
+| [cost-of-release-0.4.md](cost-of-release-0.4.md) | What the features of release 0.4.0 cost the main job |
 | [crashing-handlers.md](crashing-handlers.md) | Messages that crash their worker |
 | [damaged-files.md](damaged-files.md) | Damaged files |
 | [data-path.md](data-path.md) | Rebuilding the data path |
@@ -29,6 +30,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [delayed-messages.md](delayed-messages.md) | Delayed messages |
 | [delivery.md](delivery.md) | Delivery |
 | [design-review.md](design-review.md) | Design review |
+| [failover.md](failover.md) | Failover time |
 | [feature-level.md](feature-level.md) | Upgrading one broker at a time |
 | [fleet.md](fleet.md) | Climbing from 6 to 200 brokers |
 | [flow-control.md](flow-control.md) | One design for flow control |
@@ -44,6 +46,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [lease-clock.md](lease-clock.md) | The lease clock |
 | [lease-storms.md](lease-storms.md) | Failover and expiry with 500,000 leases |
 | [load-verification.md](load-verification.md) | Verifying a benchmark by identity |
+| [loop-migration.md](loop-migration.md) | Moving a shard between event loops |
 | [loop-pacing.md](loop-pacing.md) | Pacing event loops |
 | [lost-grants.md](lost-grants.md) | Revoking grants that a worker never received |
 | [main-job-results.md](main-job-results.md) | The main job against the baseline |
@@ -81,11 +84,14 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [state-reads.md](state-reads.md) | Reading and checkpointing states |
 | [state-ttl.md](state-ttl.md) | Expiring states |
 | [stored-formats.md](stored-formats.md) | Archives of stored formats |
+| [tails.md](tails.md) | Tails: waiting messages without key rows |
 | [threads.md](threads.md) | Threads on four cores |
 | [timers-and-expiry.md](timers-and-expiry.md) | Timers, message expiry and the delivery rate |
 | [topics.md](topics.md) | Topics |
 | [transfer-grid.md](transfer-grid.md) | Forwarding transfers through a grid |
+| [values-in-the-log.md](values-in-the-log.md) | Leaving the bodies of waiting messages in the log |
 | [wire-format.md](wire-format.md) | Wire format |
+| [worker-and-store-fixes.md](worker-and-store-fixes.md) | Five fixes of workers and the store that are not yet merged |
 | [worker-assignment.md](worker-assignment.md) | Worker assignment, and the frames of clients |
 | [write-ahead-log.md](write-ahead-log.md) | The shared write-ahead log |
 | [write-buffer.md](write-buffer.md) | Write buffers and checkpoints |
