@@ -13,6 +13,9 @@ import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.PurgeQueue;
+import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.ShardQueueStats;
@@ -216,6 +219,24 @@ class BatchSizeTest {
             Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(sessionId)));
 
     assertThat(calls).allMatch(call -> call.getFinalResponse().hasSessionOpened());
+    assertBatchesWereBounded(source);
+  }
+
+  @Test
+  void purgeOfALongKey() {
+    cluster.sendMessages(
+        DISPATCH, "k".repeat(1000), Collections.nCopies(200, "").toArray(String[]::new));
+    source.store.takeLargestBatchBytes();
+
+    long purgedCount =
+        cluster
+            .callAdmin(
+                RouteKeys.getQueueStart(DISPATCH),
+                ShardAdminRequest.newBuilder().setPurgeQueue(PurgeQueue.getDefaultInstance()))
+            .getShardAdmin()
+            .getPurgedCount();
+
+    assertThat(purgedCount).isEqualTo(200);
     assertBatchesWereBounded(source);
   }
 

@@ -198,8 +198,9 @@ public final class QueuePurger {
     /** Returns the number of deleted messages. */
     int deleteMessages() {
       // The next step returns to a key that has been prepared or has got a body row or timer
-      // meanwhile.
+      // meanwhile, or whose deletions do not fit in the batch.
       if (endSequence <= entry.getHeadSequence()
+          || runtime.store.isBatchFull()
           || entry.isPrepared()
           || (entry.needsReadToDiscard() && messages.isEmpty())) {
         return 0;
@@ -208,12 +209,16 @@ public final class QueuePurger {
       if (entry.getLease() != null) {
         leases.revokeLease(entry);
       }
-      if (messages.isEmpty()) {
-        editor.discardMessages(entry, count);
-      } else {
-        editor.discardMessages(entry, messages.subList(messages.size() - count, messages.size()));
-      }
-      return count;
+      int deletedCount = 0;
+      do {
+        if (messages.isEmpty()) {
+          editor.discardMessages(entry, 1);
+        } else {
+          editor.discardMessages(
+              entry, List.of(messages.get(messages.size() - count + deletedCount)));
+        }
+      } while (++deletedCount < count && !runtime.store.isBatchFull());
+      return deletedCount;
     }
 
     boolean isComplete() {
