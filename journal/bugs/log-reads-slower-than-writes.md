@@ -25,7 +25,12 @@ that stalled on ca894159. Those seven were not traced, and any change of timing 
 **A second cause** then failed seed 34000326, one of 500, and there the first guess was close. Two learners stayed up to 150 entries behind and got a
 snapshot again and again. They had the same window as the voter whose flushes paced the shard, so they could match its speed but not exceed it. A follower that
 flushes requests while committed entries are still unsent now has twice the window. The seed also passes if that starts only 30 s into a
-leadership, which leaves its course unchanged until the stall. A follower with more than twice the quorum's latency can still stay behind a saturated shard.
+leadership, which leaves its course unchanged until the stall.
+
+**A third cause** failed seed 22018129 on commit 087b38b4, one of 20,000. A snapshot's changes had a single window of 1,024 bytes and a round trip of 10 ms, so they
+only matched the shard's 144 KB/s, and the log was released just as the transfer ended. Doubling that window in mid-run let the snapshots finish, but the learner then moved
+one to three entries per flush and fell behind again. Both now share `RaftSettings.getCatchUpWindowBytes`, which is at least 1 MiB. The default, 16 MiB, is unchanged for
+entries and doubled for changes. A follower whose disk is slower than the shard's writes still stays behind.
 
 **Rejected, not built.** Always reading a whole window: after a restart, every replica would read 12 MiB at once instead of 1 MiB.
 

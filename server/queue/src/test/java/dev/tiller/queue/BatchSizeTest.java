@@ -9,15 +9,15 @@ import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.OutgoingMessage;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.PurgeQueue;
-import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.rows.ShardRow;

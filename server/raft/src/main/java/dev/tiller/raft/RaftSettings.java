@@ -6,8 +6,8 @@ package dev.tiller.raft;
  * @param electionTicks minimum election timeout; each timeout is drawn from 1 to 1.5 times this
  * @param maxAppendBytes size at which an append request takes no further entry, and the base size
  *     of a WAL read
- * @param maxInflightBytes unacknowledged bytes per follower at which the leader stops sending;
- *     twice as many for one that is catching up
+ * @param maxInflightBytes unacknowledged bytes per follower at which the leader stops sending,
+ *     unless the follower is catching up
  * @param maxCachedBytes bytes of entries in memory above which flushed entries are evicted
  */
 public record RaftSettings(
@@ -17,6 +17,8 @@ public record RaftSettings(
 
   /** Production values, for a tick of 100 ms. */
   public static final RaftSettings DEFAULTS = new RaftSettings(10, 1 << 20, 8 << 20, 16 << 20);
+
+  private static final long MIN_CATCH_UP_WINDOW_BYTES = 1 << 20;
 
   public RaftSettings {
     if (electionTicks < MIN_ELECTION_TICKS) {
@@ -28,5 +30,14 @@ public record RaftSettings(
           "maxAppendBytes %d, maxInflightBytes %d and maxCachedBytes %d must be positive"
               .formatted(maxAppendBytes, maxInflightBytes, maxCachedBytes));
     }
+  }
+
+  /**
+   * Returns the window of a replica that is behind, whether it receives entries or a snapshot's
+   * changes. The quorum of a saturated shard uses all of {@code maxInflightBytes}, so that window
+   * would never let it gain. The minimum keeps a small window from limiting it by latency.
+   */
+  public long getCatchUpWindowBytes() {
+    return Math.max(2 * maxInflightBytes, MIN_CATCH_UP_WINDOW_BYTES);
   }
 }

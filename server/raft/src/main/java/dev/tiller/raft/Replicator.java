@@ -12,12 +12,6 @@ import java.util.function.LongFunction;
  * pipelined up to a byte limit; otherwise heartbeats probe for it.
  */
 final class Replicator {
-  /**
-   * The followers of a saturated shard's quorum use their whole windows, so one with the same
-   * window would never reach them.
-   */
-  private static final int CATCH_UP_WINDOW_FACTOR = 2;
-
   private record InflightRequest(long lastIndex, long sizeBytes) {}
 
   private final LocalReplica local;
@@ -101,7 +95,8 @@ final class Replicator {
   }
 
   private long getWindowBytes() {
-    return local.getSettings().maxInflightBytes() * (isCatchingUp ? CATCH_UP_WINDOW_FACTOR : 1);
+    RaftSettings settings = local.getSettings();
+    return isCatchingUp ? settings.getCatchUpWindowBytes() : settings.maxInflightBytes();
   }
 
   /** Sends one request with entries from {@code nextIndex} up to at most {@code lastIndex}. */

@@ -60,6 +60,21 @@ class LogReadTest {
     assertThat(cluster.eventCounts).doesNotContainKey("snapshot");
   }
 
+  @Test
+  void followerWithTenTimesTheQuorumsLatencyKeepsUpWithASmallWindow() {
+    cluster.diskDelayMs = () -> DISK_DELAY_MS;
+    for (int round = 0; round < 60; round++) {
+      cluster.getReplica(3).setDiskStalled(true);
+      saturateWindowForMs(9 * DISK_DELAY_MS);
+      cluster.getReplica(3).setDiskStalled(false);
+      saturateWindowForMs(DISK_DELAY_MS);
+    }
+
+    assertThat(leader.getCommitIndex() - cluster.getNode(3).getLastIndex())
+        .isLessThan(20 * MAX_LAG_ENTRIES);
+    assertThat(cluster.eventCounts).doesNotContainKey("snapshot");
+  }
+
   private void saturateWindowForMs(int durationMs) {
     long windowEntryCount = SETTINGS.maxInflightBytes() / PAYLOAD.length();
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {

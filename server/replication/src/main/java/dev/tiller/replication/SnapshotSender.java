@@ -155,9 +155,9 @@ final class SnapshotSender {
     long inflightChunks = readSequence - acknowledgedSequence;
     int windowChunks = replica.node.isGroupAvailable() ? 1 : settings.urgentWindowChunks();
     if (source.hasPendingChanges()) {
-      // Changes must keep up with the log, so they have its window.
+      // Changes must gain on the log.
       long windowBytes =
-          host.settings.raft().maxInflightBytes() - inflightChunks * settings.chunkBytes();
+          host.settings.raft().getCatchUpWindowBytes() - inflightChunks * settings.chunkBytes();
       if (windowBytes > 0 && source.canReadChanges()) {
         isReading = true;
         source.readChanges(windowBytes, this::onChunksRead, this::close);
