@@ -1,5 +1,6 @@
 package dev.tiller.shard;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 
 /**
@@ -13,7 +14,21 @@ public record RowKey(int table, long routeKey, ByteString suffix) implements Com
    * The highest table number. The stored format allows 127, but size estimates and snapshots visit
    * every number.
    */
-  public static final int MAX_TABLE = 26;
+  public static final int MAX_TABLE = 32;
+
+  /** The tables from this one to {@link #LAST_LIST_TABLE} hold {@link RowStore lists}. */
+  public static final int FIRST_LIST_TABLE = 31;
+
+  public static final int LAST_LIST_TABLE = 32;
+
+  public static boolean isListTable(int table) {
+    return table >= FIRST_LIST_TABLE && table <= LAST_LIST_TABLE;
+  }
+
+  /** Returns the key of the row at {@code listPosition} in the list under {@code routeKey}. */
+  public static RowKey ofListRow(int table, long routeKey, long listPosition) {
+    return new RowKey(table, routeKey, ByteString.copyFrom(Longs.toByteArray(listPosition)));
+  }
 
   /** Returns the lowest key of {@code table} with {@code routeKey}. */
   public static RowKey of(int table, long routeKey) {

@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * long position = store.endInsert();
  * }</pre>
  *
+ * <p>In a {@link RowKey#isListTable list table}, the rows of one route key form an append-only
+ * list, whose values stay in the log and cost the store no work per row. A key's suffix is a list
+ * position: 8 bytes, not negative. An inserted row must be above every row that the list has, and
+ * should follow the last directly. A deletion trims the list: it deletes that position and all
+ * lower ones. Lookups and {@link #get} may still find a trimmed row.
+ *
  * <p>All methods and callbacks run on the shard's loop. No callback runs after {@link
  * ShardService#stop}.
  */

@@ -14,12 +14,12 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -39,7 +39,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
 
   private final EventLoop loop;
   private final NavigableMap<RowKey, ByteString> committedRows;
-  private final Set<RowKey> writtenKeys;
+  private final NavigableSet<RowKey> writtenKeys;
   private final Queue<Batch> sealedBatches = new ArrayDeque<>();
   private final List<Runnable> pausedReads = new ArrayList<>();
   private Batch openBatch = new Batch();
@@ -66,7 +66,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
     super(0);
     this.loop = loop;
     this.committedRows = committedRows;
-    writtenKeys = new HashSet<>(committedRows.keySet());
+    writtenKeys = new TreeSet<>(committedRows.keySet());
   }
 
   /** Sets the service's {@code beforeSeal} method. */
@@ -141,6 +141,10 @@ public final class InMemoryRowStore extends AbstractRowStore {
   protected void onRowWritten(long position) {
     RowKey key = RowKeys.decodeKey(batches.readKey(position).copyToByteString());
     ByteString value = new BufferedRow(readValue(position)).copyValue();
+    if (RowKey.isListTable(key.table())) {
+      onListRowWritten(key, value);
+      return;
+    }
     if (value == null) {
       writtenKeys.remove(key);
     } else if (!writtenKeys.add(key) && batches.getType(position) == MutationType.INSERT) {
@@ -151,9 +155,24 @@ public final class InMemoryRowStore extends AbstractRowStore {
         .add(value == null ? () -> committedRows.remove(key) : () -> committedRows.put(key, value));
   }
 
+  private void onListRowWritten(RowKey key, @Nullable ByteString value) {
+    if (value == null) {
+      RowKey listStart = RowKey.of(key.table(), key.routeKey());
+      writtenKeys.subSet(listStart, true, key, true).clear();
+      useOpenBatch().writes().add(() -> committedRows.subMap(listStart, true, key, true).clear());
+      return;
+    }
+    RowKey listEnd = RowKey.ofListRow(key.table(), key.routeKey(), Long.MAX_VALUE);
+    if (!writtenKeys.subSet(key, true, listEnd, true).isEmpty()) {
+      throw new IllegalStateException("the row " + key + " is not at the end of its list");
+    }
+    writtenKeys.add(key);
+    useOpenBatch().writes().add(() -> committedRows.put(key, value));
+  }
+
   @Override
   protected @Nullable BufferedRow findOlderRow(SharedBuffer key) {
-    if (!inlineReads) {
+    if (!inlineReads || RowKey.isListTable(key.getByte(0))) {
       return null;
     }
     ByteString value = committedRows.get(RowKeys.decodeKey(key.copyToByteString()));

@@ -34,6 +34,7 @@ public final class RecentBatches {
   private long openBatch = 1;
   private long firstOpenPosition = 1;
   private long reservedBytes;
+  private int openTable;
   private int keyOffset = NO_OFFSET;
   private int valueOffset = NO_OFFSET;
 
@@ -74,6 +75,7 @@ public final class RecentBatches {
     checkState(keyOffset == NO_OFFSET, "the previous row has not ended");
     RowKeys.checkTable(table);
     lastBatchesByTable[table] = openBatch;
+    openTable = table;
     beginPayloadIfEmpty();
     keyOffset = writer.getPosition();
     RowKeys.writePrefix(writer, table, routeKey);
@@ -96,12 +98,21 @@ public final class RecentBatches {
     int valueLength = writer.getPosition() - startOffset - keyLength;
     keyOffset = NO_OFFSET;
     valueOffset = NO_OFFSET;
-    if (keyLength > RowKeys.MAX_KEY_BYTES) {
+    boolean isListRow = RowKey.isListTable(openTable);
+    if (isListRow ? !isListKey(startOffset, keyLength) : keyLength > RowKeys.MAX_KEY_BYTES) {
       writer.truncate(startOffset);
       throw new IllegalArgumentException("invalid row key of " + keyLength + " bytes");
     }
     int hash = RowKeys.computeHash(hashSeed, writer.getBuffer(), startOffset, keyLength);
-    return index.addMutation(hash, (int) openBatch, type, startOffset, keyLength, valueLength);
+    // Replicas would hold the entry of an insertion until the row's own deletion.
+    MutationType loggedType = isListRow && !isDeletion ? MutationType.PUT : type;
+    return index.addMutation(
+        hash, (int) openBatch, loggedType, startOffset, keyLength, valueLength);
+  }
+
+  private boolean isListKey(int offset, int keyLength) {
+    return keyLength == RowKeys.LIST_KEY_BYTES
+        && writer.getBuffer().getByte(offset + RowKeys.PREFIX_BYTES) >= 0;
   }
 
   /** Opens the next batch. Returns the payload, which is borrowed until its batch is released. */
@@ -215,6 +226,10 @@ public final class RecentBatches {
   private int findDistanceToReplacedWrite(long position, long candidate) {
     int offset = index.getKeyOffset(position);
     int keyLength = index.getKeyLength(position);
+    // A trim deletes other rows too, so it cancels nothing.
+    if (candidate == NO_POSITION || RowKey.isListTable(writer.getBuffer().getByte(offset))) {
+      return 0;
+    }
     long previous = candidate;
     while (previous != NO_POSITION && !hasKey(previous, writer.getBuffer(), offset, keyLength)) {
       previous = index.findOlder(previous);

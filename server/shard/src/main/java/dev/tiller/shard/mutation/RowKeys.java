@@ -14,6 +14,9 @@ import dev.tiller.transport.buffer.SharedBuffer;
  */
 public final class RowKeys {
 
+  /** The size of every key in a list table. */
+  public static final int LIST_KEY_BYTES = 1 + 2 * Long.BYTES;
+
   static final int PREFIX_BYTES = 1 + Long.BYTES;
   static final int MAX_KEY_BYTES = 0xffff;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
