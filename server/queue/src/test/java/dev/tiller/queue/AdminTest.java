@@ -29,6 +29,7 @@ import dev.tiller.protocol.wire.ResolveKey;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import java.util.Collections;
 import java.util.List;
@@ -183,6 +184,23 @@ class AdminTest {
         .allMatch(table -> cluster.getShard(DISPATCH).countRows(table) == 0);
     assertThat(worker.commit(commit).getFinalResponse().getCommit().getDuplicate()).isTrue();
     assertThat(getFailureCode(worker.commit(uncommitted))).isEqualTo(FailureCode.LEASE_EXPIRED);
+  }
+
+  @Test
+  void subscriptionWithADeletedQueueServesItsOthersAndThenReportsIt() {
+    cluster.sendMessages(DISPATCH, "k", "1");
+    cluster.catalog.deleteQueue(AUDIT);
+    cluster.loop.advanceMs(TIMING.tickMs());
+
+    TestWorker worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder().addQueueIds(DISPATCH).addQueueIds(AUDIT).setCredit(1));
+
+    assertThat(getBodies(worker.takeGrants())).containsExactly("1");
+    cluster.loop.advanceMs(1100);
+    assertThat(getFailureCode(worker.getSubscription())).isEqualTo(FailureCode.QUEUE_NOT_FOUND);
+    assertThat(worker.getSubscription().getFinalResponse().getFailure().getDeletedQueueIdsList())
+        .containsExactly(AUDIT);
   }
 
   private TestWorker failOnlyAttempt() {

@@ -354,7 +354,9 @@ public final class SubscriptionSet {
   void onSubscriptionFailed(Failure failure, List<Integer> queueIds) {
     lastFailure = failure;
     if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
-      queueIds.forEach(queueId -> resolveQueue(getQueueName(queueId), true));
+      List<Integer> suspectQueueIds =
+          failure.getDeletedQueueIdsCount() > 0 ? failure.getDeletedQueueIdsList() : queueIds;
+      suspectQueueIds.forEach(queueId -> resolveQueue(getQueueName(queueId), true));
     } else if (!Failures.isRetriable(failure.getCode())) {
       TillerException error = Errors.toReadException(failure);
       listener.onError(

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's stream of deliveries from this shard. It is not replicated. */
@@ -32,6 +33,9 @@ final class Subscription {
   /** Served in rotation when credit arrives. Their queues may have run out of keys since. */
   final ReferenceLinkedOpenHashSet<Attachment> waitingAttachments =
       new ReferenceLinkedOpenHashSet<>(1);
+
+  /** The queues of the request that were already deleted. The final response reports them. */
+  List<Integer> skippedQueueIds = List.of();
 
   PollingWorkers.@Nullable Poller poller;
   int credit;
@@ -118,6 +122,10 @@ final class Subscription {
   /** Returns whether the worker is assigned to this shard for none of its queues. */
   boolean isStandby() {
     return unassignedQueueCount > 0 && unassignedQueueCount == attachments.size();
+  }
+
+  Stream<Integer> streamQueueIds() {
+    return attachments.stream().map(attachment -> attachment.subscribers.queue.queueId);
   }
 
   boolean hasQueue(int queueId) {

@@ -24,6 +24,7 @@ import dev.tiller.shard.TicketIssuer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import dev.tiller.queue.runtime.CoalescingTimer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and ends the subscriptions of workers. */
 public final class Subscriptions {
+  /** A subscription that names deleted queues serves its others for at most this long. */
+  private static final long DELETION_REPORT_DELAY_MS = 1000;
+
   private static final int MAX_HOST_LENGTH = 64;
 
   private final ShardRuntime runtime;
@@ -44,6 +48,7 @@ public final class Subscriptions {
   private final TicketIssuer<Long> tickets;
   private final EndedSubscriptions endedSubscriptions = new EndedSubscriptions();
   private final Map<WorkerKey, Subscription> subscriptionsByWorker = new LinkedHashMap<>();
+  private final CoalescingTimer deletionReportTimer;
   private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = QueueMaps.createMap();
 
   /** Creates an instance without subscriptions. */
@@ -58,6 +63,7 @@ public final class Subscriptions {
     responder = new DeliveryResponder(runtime, leases);
     dispatcher = new Dispatcher(runtime, keys, leases, loader, responder, this::failSubscription);
     assignment = new WorkerAssignment(runtime.range, responder, dispatcher, runtime::createTimer);
+    deletionReportTimer = runtime.createTimer(this::reportSkippedQueues);
   }
 
   /** Handles another shard's request for a part of a queue's delivery rate. */
@@ -68,7 +74,8 @@ public final class Subscriptions {
   /** Handles a {@link Subscribe}. */
   public void onSubscribe(Call call) {
     Subscribe request = call.getRequest().getSubscribe();
-    Failure failure = checkRequest(call.getPrincipal(), request);
+    List<Integer> skippedQueueIds = listSkippedQueueIds(request);
+    Failure failure = checkRequest(call.getPrincipal(), request, !skippedQueueIds.isEmpty());
     if (failure == null && call.getRequest().hasTicket()) {
       failure = tickets.checkTicket(call.getRequest().getTicket(), request.getWorkerId());
     }
@@ -93,9 +100,13 @@ public final class Subscriptions {
           pollingWorkers.startReceive(
               request.getQueueIds(0), subscription.host, call.getPrincipal().getName());
     }
+    subscription.skippedQueueIds = skippedQueueIds;
+    if (!skippedQueueIds.isEmpty()) {
+      deletionReportTimer.scheduleWithin(DELETION_REPORT_DELAY_MS);
+    }
     request.getQueueIdsList().stream()
         .distinct()
-        .filter(runtime::overlapsQueue)
+        .filter(queueId -> runtime.overlapsQueue(queueId) && !runtime.catalog.isDeleted(queueId))
         .forEach(queueId -> attachQueue(subscription, queueId));
     responder.watchSubscription(subscription);
     dispatcher.activateSubscription(subscription);
@@ -181,12 +192,42 @@ public final class Subscriptions {
   public void closeDeletedQueues() {
     dispatcher.getRateLimiter().removeUnlimitedQueues();
     for (Subscription subscription : List.copyOf(subscriptionsByWorker.values())) {
-      subscription.attachments.stream()
-          .mapToInt(attachment -> attachment.subscribers.queue.queueId)
-          .filter(runtime.catalog::isDeleted)
-          .findFirst()
-          .ifPresent(id -> failSubscription(subscription, ShardRuntime.createQueueNotFound(id)));
+      if (subscription.streamQueueIds().anyMatch(runtime.catalog::isDeleted)) {
+        reportDeletedQueues(subscription);
+      }
     }
+  }
+
+  private void reportSkippedQueues() {
+    subscriptionsByWorker.values().stream()
+        .filter(subscription -> !subscription.skippedQueueIds.isEmpty())
+        .toList()
+        .forEach(this::reportDeletedQueues);
+  }
+
+  private void reportDeletedQueues(Subscription subscription) {
+    List<Integer> deletedQueueIds =
+        Stream.concat(
+                subscription.skippedQueueIds.stream(),
+                subscription.streamQueueIds().filter(runtime.catalog::isDeleted))
+            .toList();
+    failSubscription(
+        subscription,
+        ShardRuntime.createQueueNotFound(deletedQueueIds.get(0)).toBuilder()
+            .addAllDeletedQueueIds(deletedQueueIds)
+            .build());
+  }
+
+  /**
+   * Returns the deleted queues of a worker that also has others. A refusal would stall those for as
+   * long as deletions are more frequent than the worker's lookups.
+   */
+  private List<Integer> listSkippedQueueIds(Subscribe request) {
+    List<Integer> deletedQueueIds =
+        request.getQueueIdsList().stream().filter(runtime.catalog::isDeleted).toList();
+    return request.getPolling() || deletedQueueIds.size() == request.getQueueIdsCount()
+        ? List.of()
+        : deletedQueueIds;
   }
 
   /** Ends every subscription once the open batch has committed. */
@@ -195,7 +236,7 @@ public final class Subscriptions {
         .forEach(subscription -> failSubscription(subscription, failure));
   }
 
-  private @Nullable Failure checkRequest(Principal principal, Subscribe request) {
+  private @Nullable Failure checkRequest(Principal principal, Subscribe request, boolean skipsDeletedQueues) {
     if (request.getEndKey() > runtime.range.end()) {
       return runtime.createWrongShard();
     }
@@ -234,7 +275,10 @@ public final class Subscriptions {
       failure = Validation.checkQueueIds(request.getQueueIdsList());
     }
     for (int index = 0; failure == null && index < queueCount; index++) {
-      failure = runtime.checkAccess(principal, Principal.Right.CONSUME, request.getQueueIds(index));
+      int queueId = request.getQueueIds(index);
+      if (!skipsDeletedQueues || !runtime.catalog.isDeleted(queueId)) {
+        failure = runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
+      }
     }
     return failure != null && failure.getCode() == FailureCode.PERMISSION_DENIED
         ? failure.toBuilder().addAllDeniedQueueIds(listDeniedQueueIds(principal, request)).build()
