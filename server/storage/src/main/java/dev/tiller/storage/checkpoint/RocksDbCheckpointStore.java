@@ -307,11 +307,13 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     try {
       requireOpen();
       closeDatabase();
-      // A flush of only some of the repeated batches could undo later ones that were durable.
       long memtableBytes = options.getOptions().writeBufferSize();
-      options.getOptions().setDisableAutoCompactions(true).setWriteBufferSize(MAX_MEMTABLE_BYTES);
+      options.getOptions().setDisableAutoCompactions(true);
+      // After a full disk, RocksDB resumes once the write buffer size of this call is free.
       database = RocksDB.open(options.getOptions(), directory.toString());
-      options.getOptions().setWriteBufferSize(memtableBytes);
+      // A flush of only some of the repeated batches could undo later ones that were durable.
+      database.setOptions(
+          MutableColumnFamilyOptions.builder().setWriteBufferSize(MAX_MEMTABLE_BYTES).build());
       blobCollectionPolicy = new BlobCollectionPolicy(database);
       unflushedBatches.repeatBatches(database);
       database.setOptions(

@@ -1,5 +1,7 @@
 package dev.tiller.storage.checkpoint;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.EnumSet;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
@@ -73,7 +75,7 @@ final class RocksDbOptions implements AutoCloseable {
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setMaxLogFileSize(MIB)
         .setKeepLogFileNum(2)
-        .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
+        .setMaxOpenFiles(getMaxOpenFileCount())
         .setMaxBackgroundJobs(settings.backgroundJobCount())
         .setAvoidFlushDuringShutdown(true)
         .setAllowFAllocate(false)
@@ -107,6 +109,13 @@ final class RocksDbOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true));
     options.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));
+  }
+
+  /** Clients may take half of the process's descriptors, and the log and links need some. */
+  private static int getMaxOpenFileCount() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? (int) Math.min(MAX_OPEN_FILE_COUNT, system.getMaxFileDescriptorCount() / 4)
+        : MAX_OPEN_FILE_COUNT;
   }
 
   Options getOptions() {
