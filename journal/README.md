@@ -91,7 +91,6 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [transfer-grid.md](transfer-grid.md) | Forwarding transfers through a grid |
 | [values-in-the-log.md](values-in-the-log.md) | Leaving the bodies of waiting messages in the log |
 | [wire-format.md](wire-format.md) | Wire format |
-| [worker-and-store-fixes.md](worker-and-store-fixes.md) | Five fixes of workers and the store that are not yet merged |
 | [worker-assignment.md](worker-assignment.md) | Worker assignment, and the frames of clients |
 | [write-ahead-log.md](write-ahead-log.md) | The shared write-ahead log |
 | [write-buffer.md](write-buffer.md) | Write buffers and checkpoints |

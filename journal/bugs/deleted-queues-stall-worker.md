@@ -13,7 +13,7 @@ shard. By the time it subscribed again, further queues had been deleted.
 
 A shard accepts a subscription that has at least one live queue, and serves those. Within a second it ends the subscription with
 `QUEUE_NOT_FOUND`, as an older client expects, and lists the deleted IDs, so that the worker verifies only their names. A receive is still refused at once.
-Python and TypeScript workers have one queue each.
+The worker reports a missing queue once, instead of at every repeated lookup. Python and TypeScript workers have one queue each.
 
 | Rejected option | Reason |
 |---|---|

@@ -299,6 +299,7 @@ class WorkerTest {
   void subscribesOnceMissingQueueIsCreated() {
     startManualWorker(configureWorker("later"));
     assertThat(cluster.takeCalls(SUBSCRIBE)).isEmpty();
+    cluster.loop.advanceMs(3L * ClientSettings.Tuning.DEFAULT.errorRetryMs());
     assertThat(errors).singleElement().asString().contains("QUEUE_NOT_FOUND");
 
     cluster.queueIds.put("later", 11);

@@ -49,6 +49,10 @@ public final class SubscriptionSet {
   private final Map<Integer, String> queueNamesById = new HashMap<>();
 
   private final Set<String> resolvingNames = new HashSet<>();
+
+  /** The names that have not resolved since the listener was told that their queue is missing. */
+  private final Set<String> missingNames = new HashSet<>();
+
   private final Map<Integer, ShardSubscription> subscriptionsByShardId = new HashMap<>();
   private long workerId;
   private int subscribeSequence;
@@ -385,7 +389,9 @@ public final class SubscriptionSet {
 
   private void retryQueueLater(String name, TillerException failure) {
     context.getLoop().schedule(context.getTuning().errorRetryMs(), () -> resolveQueue(name, false));
-    listener.onError(failure.withSubject(name, null, null));
+    if (failure.getCode() != ErrorCode.QUEUE_NOT_FOUND || missingNames.add(name)) {
+      listener.onError(failure.withSubject(name, null, null));
+    }
   }
 
   private String getQueueName(int queueId) {
@@ -415,6 +421,7 @@ public final class SubscriptionSet {
     resolvingNames.remove(name);
     TillerException failure = lookup.getFailure();
     if (failure == null) {
+      missingNames.remove(name);
       queueIdsByName.put(name, lookup.getQueueId());
       queueNamesById.put(lookup.getQueueId(), name);
     } else {

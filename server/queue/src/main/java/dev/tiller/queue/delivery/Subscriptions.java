@@ -16,6 +16,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
@@ -24,7 +25,6 @@ import dev.tiller.shard.TicketIssuer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.tiller.queue.runtime.CoalescingTimer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -236,7 +236,8 @@ public final class Subscriptions {
         .forEach(subscription -> failSubscription(subscription, failure));
   }
 
-  private @Nullable Failure checkRequest(Principal principal, Subscribe request, boolean skipsDeletedQueues) {
+  private @Nullable Failure checkRequest(
+      Principal principal, Subscribe request, boolean skipsDeletedQueues) {
     if (request.getEndKey() > runtime.range.end()) {
       return runtime.createWrongShard();
     }
