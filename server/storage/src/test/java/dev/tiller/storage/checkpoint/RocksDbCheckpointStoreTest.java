@@ -386,7 +386,6 @@ class RocksDbCheckpointStoreTest {
               return store.isDamaged();
             });
 
-    // After a full disk, RocksDB resumes once the write buffer size of its opening is free.
     assertThat(Files.readString(directory.resolve("LOG")))
         .contains("Options.write_buffer_size: " + (2 << 20) + "\n");
     assertThatThrownBy(() -> scanAll(snapshot)).isInstanceOf(SnapshotExpiredException.class);
