@@ -198,6 +198,13 @@ public final class LoadRun implements AutoCloseable {
     return traffic.countEvents(event);
   }
 
+  /** Returns the number of saved messages, of any stage, that wait for their commit. */
+  public long countUncommittedMessages() {
+    return countEvents(Event.SAVED_SEND)
+        + countEvents(Event.COMMITTED_OUTPUT)
+        - countEvents(Event.COMMIT);
+  }
+
   /** Waits until this part has made {@code count} commits, and throws if they stop. */
   public void awaitCommits(long count) {
     while (true) {
@@ -330,7 +337,7 @@ public final class LoadRun implements AutoCloseable {
           context.getWorkload().name(),
           (sendCount - loggedSendCount) / PROGRESS_INTERVAL_SECONDS,
           (commitCount - loggedCommitCount) / PROGRESS_INTERVAL_SECONDS,
-          sendCount + countEvents(Event.COMMITTED_OUTPUT) - commitCount);
+          countUncommittedMessages());
     }
     loggedSendCount = sendCount;
     loggedCommitCount = commitCount;

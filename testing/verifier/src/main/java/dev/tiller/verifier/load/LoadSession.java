@@ -63,15 +63,16 @@ final class LoadSession {
   }
 
   /** Sends a message. With {@code resend}, the request is repeated once it is reported saved. */
-  void sendMessage(IdentifiedMessage message, boolean resend) {
+  void sendMessage(IdentifiedMessage message, long scheduledUs, boolean resend) {
     sendCount++;
     referenceCount.incrementAndGet();
     tracker.onStarted(message);
     if (lastSubmission.isDone()) {
-      submitSend(message, resend);
+      submitSend(message, scheduledUs, resend);
     } else {
       lastSubmission =
-          lastSubmission.whenComplete((result, failure) -> submitSend(message, resend));
+          lastSubmission.whenComplete(
+              (result, failure) -> submitSend(message, scheduledUs, resend));
     }
   }
 
@@ -80,7 +81,7 @@ final class LoadSession {
     releaseReference();
   }
 
-  private void submitSend(IdentifiedMessage message, boolean resend) {
+  private void submitSend(IdentifiedMessage message, long scheduledUs, boolean resend) {
     // The callback must not retain the payload, of which the client has its own copy.
     Item item = message.item();
     int sizeBytes = SendTracker.computeSizeBytes(message);
@@ -89,15 +90,18 @@ final class LoadSession {
         opening.thenCompose(producer -> producer.send(message.message())),
         (receipt, failure) -> {
           if (failure == null) {
-            onSaved(receipt, repeatedMessage, sizeBytes);
+            onSaved(receipt, scheduledUs, repeatedMessage, sizeBytes);
           } else {
             onFailed(item, failure, sizeBytes);
           }
         });
   }
 
-  private void onSaved(SendReceipt receipt, @Nullable Message repeatedMessage, int sizeBytes) {
-    client.recorder().recordSavedSend(context.clock().getElapsedUs());
+  private void onSaved(
+      SendReceipt receipt, long scheduledUs, @Nullable Message repeatedMessage, int sizeBytes) {
+    long nowUs = context.clock().getElapsedUs();
+    client.recorder().recordSavedSend(nowUs);
+    client.recorder().recordSendLatency(scheduledUs, nowUs);
     if (repeatedMessage == null) {
       onResolved(sizeBytes);
       return;

@@ -166,6 +166,7 @@ final class SendGenerator {
         MessageTrace.ofSend(context.part().index(), scheduledUs, header.createdMs(), backPressured);
     session.sendMessage(
         context.messages().createMessage(Item.encodeAddress(0, queue, key), header, trace, random),
+        scheduledUs,
         random.nextDouble() < producers.resendFraction());
     if (session.getSendCount() == producers.sendsPerSession() || session.isStopped()) {
       session.closeWhenResolved();

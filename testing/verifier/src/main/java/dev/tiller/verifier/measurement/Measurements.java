@@ -24,16 +24,18 @@ public record Measurements(
    *
    * @param latencies a compressed histogram, in microseconds, of the sends scheduled in the
    *     interval
+   * @param sendLatencies the same for the replies to those sends
    */
   @SuppressWarnings("ArrayRecordComponent") // Jackson writes the array as Base64.
-  public record Step(long sendCount, long commitCount, long maxStallUs, byte[] latencies) {
+  public record Step(
+      long sendCount, long commitCount, long maxStallUs, byte[] latencies, byte[] sendLatencies) {
     static byte[] encodeLatencies(Histogram histogram) {
       ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity() * 2);
       int length = histogram.encodeIntoCompressedByteBuffer(buffer);
       return Arrays.copyOf(buffer.array(), length);
     }
 
-    Histogram decodeLatencies() {
+    static Histogram decodeLatencies(byte[] latencies) {
       try {
         Histogram decoded = Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(latencies), 0);
         decoded.setAutoResize(true);
@@ -44,13 +46,18 @@ public record Measurements(
     }
 
     private Step mergeWith(Step other) {
-      Histogram merged = decodeLatencies();
-      merged.add(other.decodeLatencies());
       return new Step(
           sendCount + other.sendCount,
           commitCount + other.commitCount,
           Math.max(maxStallUs, other.maxStallUs),
-          encodeLatencies(merged));
+          mergeLatencies(latencies, other.latencies),
+          mergeLatencies(sendLatencies, other.sendLatencies));
+    }
+
+    private static byte[] mergeLatencies(byte[] first, byte[] second) {
+      Histogram merged = decodeLatencies(first);
+      merged.add(decodeLatencies(second));
+      return encodeLatencies(merged);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
 
 /**
  * Collects the {@link Measurements} of one client. Any thread may count events and record sends.
@@ -50,6 +51,14 @@ public final class Recorder implements StallTracker.Listener {
     int step = schedule.findStep(nowUs);
     if (step >= 0) {
       steps.get(step).sendCount.incrementAndGet();
+    }
+  }
+
+  /** Records the reply to a send, in the step in which it was scheduled. */
+  public void recordSendLatency(long scheduledUs, long nowUs) {
+    int step = schedule.findStep(scheduledUs);
+    if (step >= 0) {
+      steps.get(step).sendLatencies.recordValue(Math.max(0, nowUs - scheduledUs));
     }
   }
 
@@ -134,12 +143,17 @@ public final class Recorder implements StallTracker.Listener {
   private static final class StepCounters {
     final AtomicLong sendCount = new AtomicLong();
     final Histogram latencies = new Histogram(SIGNIFICANT_DIGITS);
+    final Histogram sendLatencies = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
     long commitCount;
     long maxStallUs;
 
     Measurements.Step createSnapshot() {
       return new Measurements.Step(
-          sendCount.get(), commitCount, maxStallUs, Measurements.Step.encodeLatencies(latencies));
+          sendCount.get(),
+          commitCount,
+          maxStallUs,
+          Measurements.Step.encodeLatencies(latencies),
+          Measurements.Step.encodeLatencies(sendLatencies));
     }
   }
 

@@ -12,6 +12,7 @@ public record StepResult(
     double sendsPerS,
     double commitsPerS,
     Latency latencyMs,
+    Latency sendLatencyMs,
     double maxStallMs,
     double brokerCpuUsPerCommit,
     double brokerAllocatedBytesPerCommit,
@@ -31,7 +32,10 @@ public record StepResult(
     long leaderTransfers,
     Attribution attribution) {
 
-  /** Percentiles of the time from a scheduled send to the reply to its last-stage commit. */
+  /**
+   * Percentiles of the time from a scheduled send to its reply, or to that of its last-stage
+   * commit.
+   */
   public record Latency(double p50, double p99, double p999, double max) {}
 
   public static StepResult compute(
@@ -40,17 +44,13 @@ public record StepResult(
       BrokerUsage usage,
       int partCount,
       Attribution attribution) {
-    Histogram latenciesUs = step.decodeLatencies();
     double commitCount = (double) step.commitCount();
     return new StepResult(
         interval.sendsPerSecond(),
         divideRounded((double) step.sendCount(), interval.computeDurationSeconds()),
         divideRounded(commitCount, interval.computeDurationSeconds()),
-        new Latency(
-            toMillis(latenciesUs.getValueAtPercentile(50)),
-            toMillis(latenciesUs.getValueAtPercentile(99)),
-            toMillis(latenciesUs.getValueAtPercentile(99.9)),
-            toMillis(latenciesUs.getMaxValue())),
+        computeLatency(step.latencies()),
+        computeLatency(step.sendLatencies()),
         toMillis(step.maxStallUs()),
         divideIncrease(usage, commitCount * 1000, MetricNames.CPU_TIME_NS),
         divideIncrease(usage, commitCount, MetricNames.ALLOCATED_BYTES),
@@ -69,6 +69,15 @@ public record StepResult(
         roundIncrease(usage, MetricNames.MOVES),
         roundIncrease(usage, MetricNames.LEADER_TRANSFERS),
         attribution);
+  }
+
+  private static Latency computeLatency(byte[] encodedLatencies) {
+    Histogram latenciesUs = Measurements.Step.decodeLatencies(encodedLatencies);
+    return new Latency(
+        toMillis(latenciesUs.getValueAtPercentile(50)),
+        toMillis(latenciesUs.getValueAtPercentile(99)),
+        toMillis(latenciesUs.getValueAtPercentile(99.9)),
+        toMillis(latenciesUs.getMaxValue()));
   }
 
   private static long roundIncrease(BrokerUsage usage, String counter) {

@@ -23,6 +23,8 @@ public record ScenarioContext(
   private static final int MIN_CLIENT_CPU_COUNT = 4;
   private static final List<String> MEMORY_FLAGS =
       List.of("-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:MaxDirectMemorySize=512m");
+  private static final List<String> LARGE_MEMORY_FLAGS =
+      List.of("-Xms3g", "-Xmx3g", "-XX:MaxDirectMemorySize=3g");
 
   /** Multiplies a count or rate by the scale. The result is at least 1. */
   public int applyScale(long value) {
@@ -43,6 +45,11 @@ public record ScenarioContext(
         .configureBrokers(customizer)
         .configureBrokers(brokerOverrides)
         .start();
+  }
+
+  /** Starts brokers with 3 GiB of heap each, as {@code tiller bench} does. */
+  public LocalCluster startLargeHeapCluster(int brokerCount) throws IOException {
+    return startCluster(brokerCount, broker -> broker.addJvmFlags(LARGE_MEMORY_FLAGS));
   }
 
   /** Starts brokers on one CPU each, and moves this process to the other CPUs if enough remain. */

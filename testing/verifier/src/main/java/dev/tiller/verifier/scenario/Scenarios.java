@@ -12,6 +12,8 @@ import dev.tiller.verifier.scenario.cluster.RollingRestartScenario;
 import dev.tiller.verifier.scenario.cluster.SteadyPlacementScenario;
 import dev.tiller.verifier.scenario.cluster.WideQueueScenario;
 import dev.tiller.verifier.scenario.cluster.ZoneLossScenario;
+import dev.tiller.verifier.scenario.scale.BacklogSizeScenario;
+import dev.tiller.verifier.scenario.scale.BacklogStallScenario;
 import dev.tiller.verifier.scenario.scale.ConstantBacklogScenario;
 import dev.tiller.verifier.scenario.scale.DedupStateScenario;
 import dev.tiller.verifier.scenario.scale.DeepBacklogScenario;
@@ -20,9 +22,11 @@ import dev.tiller.verifier.scenario.scale.ExpiryStormScenario;
 import dev.tiller.verifier.scenario.scale.FailoverStormScenario;
 import dev.tiller.verifier.scenario.scale.FullDiskScenario;
 import dev.tiller.verifier.scenario.scale.HotKeyScenario;
+import dev.tiller.verifier.scenario.scale.IdleBacklogScenario;
 import dev.tiller.verifier.scenario.scale.LargeStateScenario;
 import dev.tiller.verifier.scenario.scale.ManyOutputsScenario;
 import dev.tiller.verifier.scenario.scale.ManyQueuesScenario;
+import dev.tiller.verifier.scenario.scale.OverloadRecoveryScenario;
 import dev.tiller.verifier.scenario.scale.OverloadScenario;
 import dev.tiller.verifier.scenario.scale.SteadyDrainScenario;
 import java.util.List;
@@ -48,7 +52,13 @@ public final class Scenarios {
         new ManyOutputsScenario(),
         new ConstantBacklogScenario(15),
         new ConstantBacklogScenario(60),
-        new SteadyDrainScenario(),
+        new SteadyDrainScenario(SteadyDrainScenario.Cache.WARM),
+        new SteadyDrainScenario(SteadyDrainScenario.Cache.COLD),
+        new OverloadRecoveryScenario(),
+        new BacklogStallScenario(BacklogStallScenario.Load.LEASES),
+        new BacklogStallScenario(BacklogStallScenario.Load.OUTPUTS),
+        new IdleBacklogScenario(),
+        new BacklogSizeScenario(),
         new FullDiskScenario(),
         new GrowAndShrinkScenario(),
         new QueueSpreadScenario(),

@@ -118,6 +118,27 @@ final class BrokerProbe implements AutoCloseable {
         });
   }
 
+  /** Like {@link #restartAllBrokers}, with none of their files left in the page cache. */
+  double restartWithColdCache() {
+    return restartAllBrokers(this::evictPageCache);
+  }
+
+  /** GNU dd with these operands drops the cached pages of a file, and needs no privilege. */
+  private void evictPageCache() {
+    ChildProcess.runUtility(
+        "find",
+        cluster.getDirectory().toString(),
+        "-type",
+        "f",
+        "-exec",
+        "dd",
+        "if={}",
+        "iflag=nocache",
+        "count=0",
+        "status=none",
+        ";");
+  }
+
   static double measureSeconds(Runnable action) {
     long startNs = System.nanoTime();
     action.run();

@@ -1,7 +1,6 @@
 package dev.tiller.verifier.scenario.scale;
 
 import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.LocalCluster;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;
@@ -78,7 +77,7 @@ public final class DeepBacklogScenario implements Scenario {
       }
       double loadedMib = probe.measureDiskMib();
       probe.checkResidentMemory(report, "load");
-      report.expectAtMost("restart_s", probe.restartAllBrokers(() -> evictPageCache(cluster)), 10);
+      report.expectAtMost("restart_s", probe.restartWithColdCache(), 10);
 
       context.warmUp(cluster, report);
       try (QuietQueues live = new QuietQueues(context, cluster, "live_during_drain")) {
@@ -117,22 +116,6 @@ public final class DeepBacklogScenario implements Scenario {
         "load.slowest_quarter_sends_per_s",
         messageCount / (LOAD_INTERVAL_COUNT * seconds.getMax()),
         meanRate / 2);
-  }
-
-  /** GNU dd with these operands drops the cached pages of a file, and needs no privilege. */
-  private static void evictPageCache(LocalCluster cluster) {
-    ChildProcess.runUtility(
-        "find",
-        cluster.getDirectory().toString(),
-        "-type",
-        "f",
-        "-exec",
-        "dd",
-        "if={}",
-        "iflag=nocache",
-        "count=0",
-        "status=none",
-        ";");
   }
 
   private static void checkReclaimedDisk(

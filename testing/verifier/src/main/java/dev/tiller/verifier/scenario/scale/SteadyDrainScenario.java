@@ -12,6 +12,7 @@ import dev.tiller.verifier.scenario.ScenarioReport;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.DoubleSummaryStatistics;
 
 /**
@@ -19,32 +20,52 @@ import java.util.DoubleSummaryStatistics;
  * judged except the first, in which workers subscribe.
  */
 public final class SteadyDrainScenario implements Scenario {
-  private static final int BACKLOG_COUNT = 1_000_000;
   private static final int LIVE_SENDS_PER_SECOND = 5000;
   private static final int MAX_SECONDS = 3600;
 
+  private final Cache cache;
+
+  /** Whether the backlog is in the page cache when the drain starts. */
+  public enum Cache {
+    WARM,
+    COLD
+  }
+
+  public SteadyDrainScenario(Cache cache) {
+    this.cache = cache;
+  }
+
   @Override
   public String getName() {
-    return "steady-drain";
+    return cache == Cache.WARM ? "steady-drain" : "cold-drain";
   }
 
   @Override
   public String getDescription() {
-    return "A backlog drains beside live traffic, with each second's commits within 25% of the mean.";
+    return (cache == Cache.WARM ? "A backlog" : "After a restart, a backlog of 4 million")
+        + " drains beside live traffic, with each second's commits within 25% of the mean.";
   }
 
   @Override
   public void run(ScenarioContext context, ScenarioReport report) throws IOException {
-    int backlogCount = context.applyScale(BACKLOG_COUNT);
+    int backlogCount = context.applyScale(cache == Cache.WARM ? 1_000_000 : 4_000_000);
     WorkloadBuilder workload =
         new WorkloadBuilder("drain")
             .setLoad(context.applyScale(LIVE_SENDS_PER_SECOND), 0, MAX_SECONDS)
             .setField("backlog_messages", backlogCount);
     long stageCount = workload.build().stages().size();
-    try (LocalCluster cluster = context.startCluster(3);
+    try (LocalCluster cluster =
+            cache == Cache.WARM ? context.startCluster(3) : context.startLargeHeapCluster(3);
+        BrokerProbe probe = new BrokerProbe(cluster);
         LoadRun run = context.connectLoad(cluster, workload)) {
       context.warmUp(cluster, report);
-      run.prepareAndStart();
+      run.createQueues();
+      run.sendBacklog();
+      if (cache == Cache.COLD) {
+        report.addFigure("restart_s", probe.restartWithColdCache());
+        context.warmUp(cluster, report);
+      }
+      run.start(Instant.now());
       Waiting.waitUntil(
           () ->
               run.countEvents(Event.SAVED_SEND) - run.countEvents(Event.COMMIT) / stageCount
@@ -59,7 +80,12 @@ public final class SteadyDrainScenario implements Scenario {
               .mapToDouble(Measurements.Second::commits)
               .summaryStatistics();
       report.addFigure("drain.duration_s", result.backlogDrainS());
-      report.addFigure("drain.mean_commits_per_s", commits.getAverage());
+      if (cache == Cache.COLD) {
+        report.expectAtLeast("drain.mean_commits_per_s", commits.getAverage(), 160_000);
+        report.expectAtMost("drain.live_send_p99_ms", result.lastStep().sendLatencyMs().p99(), 100);
+      } else {
+        report.addFigure("drain.mean_commits_per_s", commits.getAverage());
+      }
       report.expectAtLeast(
           "drain.min_percent_of_mean", 100 * commits.getMin() / commits.getAverage(), 75);
       report.expectAtMost(
