@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -54,6 +55,7 @@ public final class Benchmark {
       long committedCount,
       long transactionCount,
       long transactionNanos,
+      long brokerWrittenBytes,
       double brokerCpuSeconds,
       double clientCpuSeconds) {}
 
@@ -63,14 +65,20 @@ public final class Benchmark {
   private final Cluster cluster;
   private final Clients clients;
   private final List<KafkaProducer<Integer, byte[]>> producers = new ArrayList<>();
+  private final List<WorkerLag> workerLags = new CopyOnWriteArrayList<>();
+
+  /** RAMP_SECONDS, after the backlogs of both stages have formed. */
+  private final int rampSeconds;
+
   private int sendCount;
 
   private Benchmark(Options options) throws IOException {
     this.options = options;
+    rampSeconds = RAMP_SECONDS + 2 * options.getInt("lag-ms") / 1000;
     long maxSendCount =
         (long) options.getInt("warmup") * options.getInt("warmup-rate")
             + Arrays.stream(options.getIntList("rate")).asLongStream().sum()
-                * (RAMP_SECONDS + options.getInt("duration"));
+                * (rampSeconds + options.getInt("duration"));
     double diskGigabytes = maxSendCount * DISK_BYTES_PER_SEND / 1e9;
     if (diskGigabytes > options.getInt("max-disk-gb")) {
       throw new IllegalArgumentException(
@@ -79,7 +87,9 @@ public final class Benchmark {
               + " GB exceeds --max-disk-gb "
               + options.getInt("max-disk-gb"));
     }
-    workload = new Workload(options.getInt("queues"), options.getInt("partitions"));
+    workload =
+        new Workload(
+            options.getInt("queues"), options.getInt("partitions"), options.getDouble("key-zipf"));
     recorder = new Recorder(Math.toIntExact(maxSendCount));
     cluster = new Cluster(options);
     clients = new Clients(options, cluster.getBootstrapServers());
@@ -180,7 +190,12 @@ public final class Benchmark {
               int workerIndex = index % workerCount;
               List<TopicPartition> partitions =
                   workload.balancePartitions(stage, workerCount).get(workerIndex);
-              new Worker(stage, workerIndex, partitions, clients, workload, recorder)
+              WorkerLag lag =
+                  new WorkerLag(
+                      stage * TimeUnit.MILLISECONDS.toNanos(options.getInt("lag-ms")),
+                      workload.computeTrafficShare(stage, partitions));
+              workerLags.add(lag);
+              new Worker(stage, workerIndex, partitions, clients, workload, recorder, lag)
                   .startThreads();
             });
     for (int index = 0; index < options.getInt("producers"); index++) {
@@ -219,8 +234,9 @@ public final class Benchmark {
 
   private Map<String, Object> measureRate(int rate) throws Exception {
     int seconds = options.getInt("duration");
-    Schedule schedule = startLoad(rate, RAMP_SECONDS + seconds);
-    int firstSendId = schedule.firstSendId() + rate * RAMP_SECONDS;
+    Schedule schedule = startLoad(rate, rampSeconds + seconds);
+    workerLags.forEach(lag -> lag.setSchedule(schedule.startTime(), rate, rampSeconds + seconds));
+    int firstSendId = schedule.firstSendId() + rate * rampSeconds;
     long windowStart = schedule.getSendTime(firstSendId);
     sleepUntil(windowStart);
     Counters before = readCounters();
@@ -268,6 +284,9 @@ public final class Benchmark {
     result.put("broker_cpu_s", roundToTenth(brokerCpuSeconds));
     result.put(
         "broker_cpu_us_per_committed", roundToTenth(brokerCpuSeconds * 1e6 / committedCount));
+    result.put(
+        "disk_bytes_per_committed",
+        Math.round((after.brokerWrittenBytes() - before.brokerWrittenBytes()) / committedCount));
     result.put("client_cpu_s", roundToTenth(after.clientCpuSeconds() - before.clientCpuSeconds()));
     return result;
   }
@@ -346,6 +365,7 @@ public final class Benchmark {
         recorder.committedCount.get(),
         recorder.transactionCount.sum(),
         recorder.transactionNanos.sum(),
+        cluster.readWrittenBytes(),
         cluster.readCpuSeconds(),
         Cluster.readProcessCpuSeconds(ProcessHandle.current().pid()));
   }

@@ -39,7 +39,8 @@ record Clients(Options options, String bootstrapServers) {
     config.put("isolation.level", "read_committed");
     config.put("enable.auto.commit", false);
     config.put("auto.offset.reset", "earliest");
-    config.put("max.poll.records", 50_000);
+    // A lagging worker releases one poll at a time, so large polls would make its commits uneven.
+    config.put("max.poll.records", options.getInt("lag-ms") == 0 ? 50_000 : 500);
     config.put("max.partition.fetch.bytes", 16 << 20);
     config.putAll(options.getMap("consumer-config"));
     return new KafkaConsumer<>(config, new IntegerDeserializer(), new ByteArrayDeserializer());

@@ -1,6 +1,7 @@
 package dev.tiller.benchmarks.kafka;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.net.InetAddress;
@@ -8,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
@@ -28,6 +30,7 @@ final class Cluster {
   private final List<Process> processes = new CopyOnWriteArrayList<>();
   private final List<Process> brokers = new ArrayList<>();
   private final double[] brokerCpuSeconds = new double[BROKER_COUNT];
+  private final long[] brokerWrittenBytes = new long[BROKER_COUNT];
 
   Cluster(Options options) throws IOException {
     this.options = options;
@@ -77,6 +80,22 @@ final class Cluster {
     return totalSeconds;
   }
 
+  /**
+   * Returns the bytes that all brokers wrote to storage. A killed broker retains its last sample.
+   */
+  long readWrittenBytes() throws IOException {
+    for (int index = 0; index < BROKER_COUNT; index++) {
+      if (brokers.get(index).isAlive()) {
+        Properties counters = new Properties();
+        counters.load(
+            new StringReader(
+                Files.readString(Path.of("/proc/" + brokers.get(index).pid() + "/io"))));
+        brokerWrittenBytes[index] = Long.parseLong(counters.getProperty("write_bytes"));
+      }
+    }
+    return Arrays.stream(brokerWrittenBytes).sum();
+  }
+
   /** Returns utime + stime from /proc/[pid]/stat, which counts in ticks of 10 ms. */
   static double readProcessCpuSeconds(long pid) throws IOException {
     String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
@@ -87,6 +106,7 @@ final class Cluster {
   /** Sends SIGKILL to the broker with {@code nodeId}. */
   void killBroker(int nodeId) throws IOException {
     readCpuSeconds();
+    readWrittenBytes();
     brokers.get(nodeId - 1).destroyForcibly();
   }
 

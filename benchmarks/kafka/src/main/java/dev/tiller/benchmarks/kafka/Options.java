@@ -15,6 +15,8 @@ final class Options {
               Map.entry("duration", "15"),
               Map.entry("warmup", "35"),
               Map.entry("warmup-rate", "2000"),
+              Map.entry("lag-ms", "0"),
+              Map.entry("key-zipf", "0.8"),
               Map.entry("queues", "100"),
               Map.entry("partitions", "3"),
               Map.entry("workers", "1"),
@@ -70,6 +72,10 @@ final class Options {
 
   int getInt(String name) {
     return Integer.parseInt(values.get(name));
+  }
+
+  double getDouble(String name) {
+    return Double.parseDouble(values.get(name));
   }
 
   int[] getIntList(String name) {

@@ -36,6 +36,7 @@ final class Worker {
   private final long commitIntervalNanos;
   private final Workload workload;
   private final Recorder recorder;
+  private final WorkerLag lag;
   private final KafkaConsumer<Integer, byte[]> consumer;
   private final KafkaProducer<Integer, byte[]> producer;
   private final ConsumerGroupMetadata groupMetadata;
@@ -53,7 +54,9 @@ final class Worker {
       List<TopicPartition> partitions,
       Clients clients,
       Workload workload,
-      Recorder recorder) {
+      Recorder recorder,
+      WorkerLag lag) {
+    this.lag = lag;
     this.stage = stage;
     this.workerIndex = workerIndex;
     this.workload = workload;
@@ -91,6 +94,7 @@ final class Worker {
       while (true) {
         ConsumerRecords<Integer, byte[]> records = consumer.poll(Duration.ofSeconds(1));
         if (!records.isEmpty()) {
+          TimeUnit.NANOSECONDS.sleep(lag.takeDelayNanos(records.count()));
           bufferPermits.acquire(records.count());
           fetchedBatches.add(records);
         }

@@ -25,7 +25,7 @@ final class Workload {
   private final String[][] topicNames;
 
   /** Each topic gets max(1, round(partitionTarget * its traffic share)) partitions. */
-  Workload(int queueCount, int partitionTarget) {
+  Workload(int queueCount, int partitionTarget, double keyZipf) {
     new SplittableRandom(1).nextBytes(randomBytes);
     topicCdf = computeZipfCdf(queueCount, 1.0);
     keyCdfs = new double[queueCount][];
@@ -34,7 +34,7 @@ final class Workload {
     topicNames = new String[2][queueCount];
     for (int index = 0; index < queueCount; index++) {
       firstKeys[index + 1] = (int) Math.round(topicCdf[index] * KEY_COUNT);
-      keyCdfs[index] = computeZipfCdf(firstKeys[index + 1] - firstKeys[index], 0.8);
+      keyCdfs[index] = computeZipfCdf(firstKeys[index + 1] - firstKeys[index], keyZipf);
       partitionCounts[index] =
           (int) Math.max(1, Math.round(partitionTarget * getTrafficShare(index)));
       topicNames[0][index] = "stage1-" + index;
@@ -126,6 +126,14 @@ final class Workload {
 
   List<String> getTopics(int stage) {
     return List.of(topicNames[stage - 1]);
+  }
+
+  /** Returns the expected fraction of the messages of {@code stage} that {@code partitions} get. */
+  double computeTrafficShare(int stage, List<TopicPartition> partitions) {
+    return partitions.stream()
+        .mapToInt(partition -> getTopics(stage).indexOf(partition.topic()))
+        .mapToDouble(topicIndex -> getTrafficShare(topicIndex) / partitionCounts[topicIndex])
+        .sum();
   }
 
   private double getTrafficShare(int topicIndex) {
