@@ -28,6 +28,10 @@ public final class RestoreSource {
 
   /** Returns a line about an unfinished or a finished restore. */
   public static String describeProgress(BackupProgress progress) {
+    if (progress.alreadyFormed()) {
+      return "Cluster %s was already formed from backup %s, and keeps its changes since then."
+          .formatted(progress.clusterId(), progress.backupId());
+    }
     return progress.clusterId().isEmpty()
         ? "Loaded %s of %s from backup %s."
             .formatted(

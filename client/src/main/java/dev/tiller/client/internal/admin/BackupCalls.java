@@ -79,6 +79,6 @@ public final class BackupCalls {
         status.getCreatedAtMs(),
         status.getCopiedBytes(),
         status.getTotalBytes(),
-        status.getClusterId());
+        status.getClusterId(), status.getAlreadyFormed());
   }
 }

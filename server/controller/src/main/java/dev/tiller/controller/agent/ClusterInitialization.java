@@ -242,6 +242,14 @@ final class ClusterInitialization {
         return;
       }
     }
+    if (restore == null) {
+      finishBootstrap(metadata, sourceAddress);
+    } else {
+      restore.confirmBackup(cluster, () -> finishBootstrap(metadata, sourceAddress));
+    }
+  }
+
+  private void finishBootstrap(ClusterMetadata metadata, String sourceAddress) {
     if (metadata.getShards().stream().noneMatch(ShardRecord::getAwaitingBootstrap)) {
       waitUntilVerified(metadata);
     } else if (restore == null) {

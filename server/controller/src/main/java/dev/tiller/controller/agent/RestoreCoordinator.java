@@ -88,6 +88,31 @@ final class RestoreCoordinator {
   }
 
   /**
+   * Runs {@code onConfirmed} unless the request selects the newest backup and {@code cluster}, which
+   * {@link #matchesBackup}, came from another one.
+   */
+  void confirmBackup(ClusterRecord cluster, Runnable onConfirmed) {
+    if (!request.getBackupId().isEmpty()) {
+      onConfirmed.run();
+      return;
+    }
+    String loadedId = cluster.getRestore().getBackupId();
+    readBackup(
+        "",
+        newest -> {
+          String newestId = newest.manifest().getBackupId();
+          if (!newestId.equals(loadedId)) {
+            throw new RefusalException(
+                FailureCode.CONFLICT,
+                ("the brokers belong to cluster %s, which came from backup %s, but the newest backup is %s."
+                        + " To load that, empty their data directories. To finish an interrupted restore, give --backup-id %s")
+                    .formatted(cluster.getClusterId(), loadedId, newestId, loadedId));
+          }
+          onConfirmed.run();
+        });
+  }
+
+  /**
    * Plans a new cluster and has it loaded.
    *
    * @param identity that of a new empty cluster
@@ -122,7 +147,7 @@ final class RestoreCoordinator {
 
   void reportSuccess(ClusterRecord cluster) {
     sendStatus(
-        createStatus(cluster).setCopiedBytes(totalBytes).setClusterId(cluster.getClusterId()));
+        createStatus(cluster).setCopiedBytes(totalBytes).setClusterId(cluster.getClusterId()).setAlreadyFormed(promises.values().stream().noneMatch(promise -> promise.getClusterId().isEmpty())));
   }
 
   private void readBackup(String backupId, Consumer<Backup> onRead) {

@@ -315,7 +315,7 @@ class RestoreScenarioTest {
     assertThat(copy.listBrokers()).noneMatch(RestoreScenarioTest::hasJoined);
     assertThat(reports).isNotEmpty().allMatch(report -> report.clusterId().isEmpty());
     copy.listBrokers().get(3).setDiskDelayMs(0);
-    copy.awaitResult(result);
+    assertThat(copy.awaitResult(result).alreadyFormed()).isFalse();
     copy.verifyEffects(expectedStates);
   }
 
@@ -324,9 +324,15 @@ class RestoreScenarioTest {
     String firstId = createBackup(source);
     Pipeline copy = restoreCopy(source, 3);
     copy.saveMessages(KEY, "a");
+    BackupProgress repetition = copy.awaitResult(copy.getCluster().restoreBackup(""));
+    assertThat(repetition.backupId()).isEqualTo(firstId);
+    assertThat(repetition.alreadyFormed()).isTrue();
     String secondId = createBackup(source);
 
-    assertThat(copy.awaitResult(copy.getCluster().restoreBackup("")).backupId()).isEqualTo(firstId);
+    assertThat(copy.awaitErrorCode(copy.getCluster().restoreBackup("")))
+        .isEqualTo(ErrorCode.CONFLICT);
+    assertThat(copy.awaitResult(copy.getCluster().restoreBackup(firstId)).clusterId())
+        .isEqualTo(repetition.clusterId());
     assertThat(copy.awaitErrorCode(copy.getCluster().restoreBackup(secondId)))
         .isEqualTo(ErrorCode.CONFLICT);
     assertThat(source.awaitErrorCode(source.getCluster().restoreBackup("")))
