@@ -40,7 +40,9 @@ record HelloHandler(
       connection.closeWithFailure(failure.getCode(), failure.getDetail());
     } else if (hello.getFromBroker()) {
       onBrokerHello(connection, hello);
-    } else if (!credential.isEnabled() || credential.matchesRootToken(hello.getToken())) {
+    } else if (!credential.isEnabled()) {
+      serveRequests(connection, hello, BuiltInPrincipal.UNAUTHENTICATED_CLIENT);
+    } else if (credential.matchesRootToken(hello.getToken())) {
       serveRequests(connection, hello, BuiltInPrincipal.ROOT);
     } else {
       EventLoop loop = connection.getConnection().getLoop();

@@ -13,6 +13,11 @@ public interface Principal {
   /** Returns the name that owns the caller's producer sessions and leases. */
   String getName();
 
+  /** Returns whether the caller may use the producer sessions of the principal {@code ownerName}. */
+  default boolean canUseSessionsOf(String ownerName) {
+    return getName().equals(ownerName);
+  }
+
   /** Returns whether the caller is a broker of this cluster. */
   boolean isBroker();
 

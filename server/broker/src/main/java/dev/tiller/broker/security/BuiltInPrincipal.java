@@ -6,12 +6,20 @@ import dev.tiller.shard.Principal;
 public enum BuiltInPrincipal implements Principal {
   /** A broker of this cluster. */
   BROKER,
-  /** The holder of the root token, or any client of a cluster without security. */
-  ROOT;
+  /** The holder of the root token. */
+  ROOT,
+  /** Any client of a cluster without security. It shares the root token's name. */
+  UNAUTHENTICATED_CLIENT;
 
   @Override
   public String getName() {
     return isBroker() ? "@broker" : "@root";
+  }
+
+  /** Without security, no client could authenticate as the owner of a restored producer name. */
+  @Override
+  public boolean canUseSessionsOf(String ownerName) {
+    return this == UNAUTHENTICATED_CLIENT || Principal.super.canUseSessionsOf(ownerName);
   }
 
   @Override

@@ -102,7 +102,7 @@ public final class SessionHandler {
 
   /** Returns the refusal if the session belongs to another principal than the caller, or null. */
   static @Nullable Failure checkOwner(Call call, SessionRow row) {
-    return row.getOwner().equals(call.getPrincipal().getName())
+    return call.getPrincipal().canUseSessionsOf(row.getOwner())
         ? null
         : Failures.create(
             FailureCode.PERMISSION_DENIED, "the producer belongs to another principal");
@@ -180,10 +180,10 @@ public final class SessionHandler {
 
   private Response.Builder writeOpenedSession(
       Call call, SessionId id, Session session, SessionRow.Builder row) {
-    sessions.writeRow(
-        session,
-        row.setOpenId(call.getRequest().getOpenSession().getOpenId())
-            .setOwner(call.getPrincipal().getName()));
+    if (row.getOwner().isEmpty()) {
+      row.setOwner(call.getPrincipal().getName());
+    }
+    sessions.writeRow(session, row.setOpenId(call.getRequest().getOpenSession().getOpenId()));
     runtime.metrics.openedSessions.increment();
     return Response.newBuilder()
         .setSessionOpened(

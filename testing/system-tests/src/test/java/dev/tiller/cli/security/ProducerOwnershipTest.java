@@ -1,5 +1,8 @@
 package dev.tiller.cli.security;
 
+import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.client.admin.RestoreOptions;
+import dev.tiller.client.admin.BackupLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.Tiller;
@@ -79,6 +82,22 @@ class ProducerOwnershipTest {
     Files.writeString(tokenFile, secured.createToken(name, grant));
     assertThat(runFenceCommand(tokenFile))
         .contains("epoch " + (firstEpoch + 1) + " and next sequence 4");
+  }
+
+  @Test
+  void restoredClusterWithoutSecurityLetsAnyoneUseTheName(@TempDir Path directory) throws IOException {
+    BackupLocation location = BackupLocation.ofDirectory(directory.toString());
+    admin.createBackup(location, 0, progress -> {}).join();
+
+    try (LocalCluster copy =
+            LocalCluster.builder(1).restoreFrom(new RestoreOptions(location, "", 1), progress -> {}).start();
+        TillerClient client = copy.createClientBuilder().build()) {
+      sendRows(client, 0, 5);
+
+      ProducerInfo producer = client.getAdminClient().getProducerAdmin().describeProducer(name).join();
+      assertThat(producer.nextSequence()).isEqualTo(6);
+      assertThat(producer.owner()).isEqualTo(name);
+    }
   }
 
   private String runFenceCommand(Path tokenFile) {
