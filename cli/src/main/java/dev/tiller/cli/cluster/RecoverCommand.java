@@ -123,6 +123,9 @@ final class RecoverCommand extends DestructiveCommand {
       while (true) {
         try {
           RecoveryPlan plan = recovery.createPlan(replicaCount);
+          if (!addresses.isEmpty()) {
+            plan.checkBrokerCount(addresses.size());
+          }
           RecoveryReportText.formatLines(plan.getReport(), exportDirectory)
               .forEach(this::printText);
           return new Outcome(

@@ -1,5 +1,9 @@
 package dev.tiller.recovery;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import dev.tiller.backup.BackupIds;
 import dev.tiller.backup.BackupLocation;
@@ -126,12 +130,43 @@ public final class RecoveryPlan {
             .filter(broker -> !survey.brokerIds.contains(broker.getBrokerId()))
             .map(BrokerRecord::getAddress)
             .toList(),
-        survey.replicas.stream().flatMap(replica -> Stream.ofNullable(replica.damage)).toList(),
+        describeDamage(survey),
         layout.getRollbackEvidence(),
         laggingShards,
         layout.getController().lagReason != null,
         catalog.getCreatedQueueNames(),
         affectedQueues);
+  }
+
+  /** Returns one line per directory, since one damaged file usually affects many shards. */
+  private static List<String> describeDamage(Survey survey) {
+    Map<BrokerData, List<SurvivingReplica>> replicasByBroker =
+        survey.replicas.stream()
+            .filter(replica -> replica.damage != null)
+            .collect(Collectors.groupingBy(replica -> replica.broker, LinkedHashMap::new, Collectors.toList()));
+    return replicasByBroker.values().stream()
+        .map(
+            replicas ->
+                replicas.get(0).damage
+                    + (replicas.size() == 1
+                        ? ""
+                        : "; also damaged there: shards "
+                            + replicas.stream().skip(1).map(replica -> replica.log.shardId()).toList()))
+        .toList();
+  }
+
+  /**
+   * Refuses a restore of this plan on {@code brokerCount} brokers that would need more of them.
+   *
+   * @throws IllegalArgumentException if the plan's replica count is above {@code brokerCount}
+   */
+  public void checkBrokerCount(int brokerCount) {
+    int replicaCount = catalog.getMetadata().getCluster().getReplicaCount();
+    checkArgument(
+        replicaCount <= brokerCount,
+        "the cluster has %s replicas, but --brokers has %s addresses; add brokers, or lower the count with --replicas",
+        replicaCount,
+        brokerCount);
   }
 
   private static Loss getLoss(ShardPlan shard) {

@@ -197,6 +197,25 @@ class ReplicaChoiceTest extends RecoveryFixture {
   }
 
   @Test
+  void damagedShardsOfOneDirectoryShareALine() throws IOException {
+    getReplica(1, 1).damagedTable = Tables.SHARD;
+    getReplica(1, 2).damagedTable = Tables.SHARD;
+
+    recoverCluster();
+
+    assertThat(report.damagedReplicas()).singleElement().asString().contains("shard 1 in broker-1", "shards [2]");
+  }
+
+  @Test
+  void fewerBrokersThanReplicasAreRefusedBeforeTheBackup() throws IOException {
+    RecoveryPlan plan = new RecoveryPlan(surveyBrokers(), 0);
+
+    assertThatThrownBy(() -> plan.checkBrokerCount(1)).hasMessageContaining("has 3 replicas");
+    plan.checkBrokerCount(3);
+    new RecoveryPlan(surveyBrokers(), 1).checkBrokerCount(1);
+  }
+
+  @Test
   void directoryOfAnotherClusterIsRefused() {
     brokers
         .get(2)
