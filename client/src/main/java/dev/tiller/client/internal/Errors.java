@@ -19,13 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the failures of single attempts to the exceptions of whole operations. */
 public final class Errors {
-  /**
-   * How a broker of release 0.3 refuses a message's options and a deferral. It reads the options'
-   * flag as a delay, which the client's own validation would have refused.
-   */
-  private static final Pattern EARLIER_RELEASE_REFUSAL =
-      Pattern.compile("delay_ms is \\d{19} |action " + Nack.Action.DEFER_VALUE + " is unknown");
-
   private Errors() {}
 
   /** Converts a failure that describes the whole operation. */
@@ -47,7 +40,7 @@ public final class Errors {
 
   /** Converts the failure of a last attempt, which says nothing about an unanswered earlier one. */
   public static TillerException toException(Failure failure, boolean earlierOutcomeUnknown) {
-    TillerException exception = toException(translateEarlierRefusal(failure));
+    TillerException exception = toException(failure);
     return earlierOutcomeUnknown && exception.getCode() != ErrorCode.OUTCOME_UNKNOWN
         ? new TillerException(
             ErrorCode.OUTCOME_UNKNOWN,
@@ -89,14 +82,6 @@ public final class Errors {
     long durationMs = TimeUnit.MILLISECONDS.convert(duration);
     throwIfRefused(Validation.checkRange(parameter, durationMs, 0, maxMs));
     return durationMs;
-  }
-
-  private static Failure translateEarlierRefusal(Failure failure) {
-    return failure.getCode() == FailureCode.INVALID_REQUEST
-            && EARLIER_RELEASE_REFUSAL.matcher(failure.getDetail()).lookingAt()
-        ? requireNonNull(
-            FeatureLevel.checkLevel(FeatureLevel.V3, FeatureLevel.V4, "a timer, TTL or deferral"))
-        : failure;
   }
 
   /** Returns the exception that a dependent stage wrapped. */

@@ -1,5 +1,8 @@
 package dev.tiller.client.internal;
 
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.packed.MessageView;
+import java.util.List;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
@@ -16,11 +19,29 @@ import org.jspecify.annotations.Nullable;
  * confirmed here. Owned by the loop.
  */
 public final class FeatureLevelCache {
+  /** Names the features that {@code getRequiredLevel} detects, for a refusal. */
+  public static final String MESSAGE_FEATURES = "a timer, TTL or deferral";
+
   private final ShardRouter router;
   private volatile int activeLevel = FeatureLevel.V3;
 
   FeatureLevelCache(ShardRouter router) {
     this.router = router;
+  }
+
+  /** Returns the level that a send or commit with {@code messages} needs. */
+  public static int getRequiredLevel(List<MessageView> messages) {
+    for (int index = 0; index < messages.size(); index++) {
+      if (messages.get(index).hasOptions()) {
+        return FeatureLevel.V4;
+      }
+    }
+    return FeatureLevel.V3;
+  }
+
+  /** Returns the level that {@code nack} needs. */
+  public static int getRequiredLevel(Nack.Builder nack) {
+    return nack.getAction() == Nack.Action.DEFER ? FeatureLevel.V4 : FeatureLevel.V3;
   }
 
   /** Returns whether {@link #requireLevel} has confirmed {@code level}. Callable on any thread. */

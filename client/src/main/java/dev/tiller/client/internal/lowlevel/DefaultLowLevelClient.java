@@ -1,5 +1,7 @@
 package dev.tiller.client.internal.lowlevel;
 
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.client.internal.FeatureLevelCache;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.AnonymousSession;
 import dev.tiller.client.CommitReceipt;
@@ -334,14 +336,15 @@ public final class DefaultLowLevelClient implements LowLevelClient {
         operation -> {
           RunSequencer.Sender sender =
               sequencer.appendOperation(nack.getLease(), nack.getIndex(), operation);
+          Runnable send = () ->
+                  sender.sendRequest(
+                      ProtobufRequest.of(Request.newBuilder().setNack(nack)),
+                      () -> operation.afterWrite(response -> operation.complete(null)));
           admission.admitOperation(
               operation,
               nack.getLease().getRouteKey(),
               List.of(),
-              () ->
-                  sender.sendRequest(
-                      ProtobufRequest.of(Request.newBuilder().setNack(nack)),
-                      () -> operation.afterWrite(response -> operation.complete(null))));
+              () -> operation.requireFeatureLevel(FeatureLevelCache.getRequiredLevel(nack), FeatureLevelCache.MESSAGE_FEATURES, send));
         });
   }
 
@@ -384,11 +387,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
       operation.fail(Errors.toException(refusal));
       return;
     }
+    operation.requireFeatureLevel(FeatureLevelCache.getRequiredLevel(send.messages()), FeatureLevelCache.MESSAGE_FEATURES, () ->
     operation.callKey(
         send.session().getRouteKey(),
         send,
         operation.afterWrite(
-            response -> onSendResult(operation, producerId, send, response.getSend())));
+            response -> onSendResult(operation, producerId, send, response.getSend()))));
   }
 
   private static void onSendResult(
@@ -415,12 +419,9 @@ public final class DefaultLowLevelClient implements LowLevelClient {
       operation.fail(Errors.toException(refusal));
       return;
     }
-    sender.sendRequest(
-        commit,
-        () ->
-            operation.afterLeaseWrite(
-                response ->
-                    operation.complete(new CommitReceipt(response.getCommit().getDuplicate()))));
+    Consumer<Response> onCommitted = response -> operation.complete(new CommitReceipt(response.getCommit().getDuplicate()));
+    operation.requireFeatureLevel(FeatureLevelCache.getRequiredLevel(commit.outputs()), FeatureLevelCache.MESSAGE_FEATURES, () ->
+    sender.sendRequest(commit, () -> operation.afterLeaseWrite(onCommitted)));
   }
 
   private static void submitRenew(ClientCall<Duration> operation, Renew renew) {

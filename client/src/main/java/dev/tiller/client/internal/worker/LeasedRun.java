@@ -1,5 +1,7 @@
 package dev.tiller.client.internal.worker;
 
+import static java.util.Objects.requireNonNull;
+import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
@@ -250,6 +252,25 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
       worker.onRunEnded(this);
       return;
     }
+    context
+        .getFeatureLevels()
+        .requireLevel(
+            FeatureLevelCache.getRequiredLevel(nack),
+            FeatureLevelCache.MESSAGE_FEATURES,
+            context.getSettings().sendTimeoutMs(),
+            refusal -> {
+              if (refusal == null) {
+                sendNack(nack);
+              } else {
+                // The lease expires instead of being deferred, which the application should learn.
+                worker.getListeners().reportError(requireNonNull(execution.getUnsuccessfulTransaction()).getMessage(), refusal);
+                worker.onLeaseDropped();
+                endRun(null);
+              }
+            });
+  }
+
+  private void sendNack(Nack.Builder nack) {
     // If the nack is lost, the lease expires, which counts an attempt and ignores its action.
     long requestMs = context.getMonotonicMs();
     context
@@ -267,7 +288,6 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
                 endRun(createNackAfterCommit(endIndex));
                 return;
               }
-              reportRefusedDeferral(nack, response.getFailure());
               if (nack.getUnattempted()) {
                 worker.onReturnEnded(nack.getLease(), response);
               }
@@ -278,19 +298,6 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
               }
               endRun(null);
             });
-  }
-
-  /** Before feature level 4 the lease expires instead, which the application should learn. */
-  private void reportRefusedDeferral(Nack.Builder nack, Failure failure) {
-    StagedTransaction transaction = execution.getUnsuccessfulTransaction();
-    if (nack.getAction() == Nack.Action.DEFER
-        && transaction != null
-        && (failure.getCode() == FailureCode.UNSUPPORTED_VERSION
-            || failure.getCode() == FailureCode.INVALID_REQUEST)) {
-      worker
-          .getListeners()
-          .reportError(transaction.getMessage(), Errors.toException(failure, false));
-    }
   }
 
   private void stopRenewing() {

@@ -1,5 +1,6 @@
 package dev.tiller.client.internal.worker;
 
+import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
@@ -44,7 +45,7 @@ final class RunCommitter {
   /** The exclusive end of the transactions whose commit has an unknown outcome, or 0. */
   private int unknownEndIndex;
 
-  private boolean resolvingQueue;
+  private boolean awaitingLookup;
 
   /** When the lookups of the next commit give up, or the maximum if it has needed none. */
   private long lookupDeadlineMs = Long.MAX_VALUE;
@@ -75,7 +76,7 @@ final class RunCommitter {
   }
 
   boolean isBusy() {
-    return inFlightEndIndex > 0 || resolvingQueue;
+    return inFlightEndIndex > 0 || awaitingLookup;
   }
 
   int getCommittedCount() {
@@ -111,7 +112,7 @@ final class RunCommitter {
               ErrorCode.OUTCOME_UNKNOWN, "the worker was closed before the commit had a result"));
     }
     inFlightEndIndex = 0;
-    resolvingQueue = false;
+    awaitingLookup = false;
     if (failure == null) {
       failure = Errors.createClosed("worker");
     }
@@ -154,10 +155,15 @@ final class RunCommitter {
       }
     }
     if (unresolved != null) {
-      startResolving();
+      startLookup();
       unresolved.whenFinished(
           lookup ->
-              context.getLoop().execute(() -> onQueuesResolved(lookup.getFailure(), endIndex)));
+              context.getLoop().execute(() -> onLookupFinished(lookup.getFailure(), endIndex)));
+      return;
+    }
+    int requiredLevel = FeatureLevelCache.getRequiredLevel(outputs);
+    if (!context.getFeatureLevels().isConfirmed(requiredLevel)) {
+      confirmFeatureLevel(requiredLevel, endIndex);
       return;
     }
     inFlightEndIndex = endIndex;
@@ -178,6 +184,17 @@ final class RunCommitter {
         onResult -> sendCommit(commit, startMs, onResult));
   }
 
+  private void confirmFeatureLevel(int level, int endIndex) {
+    startLookup();
+    context
+        .getFeatureLevels()
+        .requireLevel(
+            level,
+            FeatureLevelCache.MESSAGE_FEATURES,
+            context.getSettings().requestTimeoutMs(),
+            refusal -> context.getLoop().execute(() -> onLookupFinished(refusal, endIndex)));
+  }
+
   private void sendCommit(CommitView commit, long startMs, Runnable onResult) {
     context.getRouter().recordWait(Wait.Stage.COMMIT_WINDOW, lease.routeKey(), startMs);
     long requestMs = context.getMonotonicMs();
@@ -196,16 +213,16 @@ final class RunCommitter {
             });
   }
 
-  private void startResolving() {
-    resolvingQueue = true;
+  private void startLookup() {
+    awaitingLookup = true;
     lookupDeadlineMs =
         Math.min(
             lookupDeadlineMs, context.getMonotonicMs() + context.getSettings().sendTimeoutMs());
   }
 
-  private void onQueuesResolved(@Nullable TillerException lookupFailure, int endIndex) {
-    if (resolvingQueue) {
-      resolvingQueue = false;
+  private void onLookupFinished(@Nullable TillerException lookupFailure, int endIndex) {
+    if (awaitingLookup) {
+      awaitingLookup = false;
       boolean retries =
           QueueDirectory.isTransient(lookupFailure) && context.getMonotonicMs() < lookupDeadlineMs;
       if (lookupFailure != null && !retries) {
@@ -241,7 +258,7 @@ final class RunCommitter {
       execution.getTransaction(index).getOutputs().forEach(output -> names.add(output.queue()));
     }
     verifiedEndIndex = endIndex;
-    startResolving();
+    startLookup();
     context
         .getQueues()
         .verifyNames(
@@ -252,7 +269,7 @@ final class RunCommitter {
               if (lookupFailure != null) {
                 verifiedEndIndex = 0;
               }
-              onQueuesResolved(lookupFailure, endIndex);
+              onLookupFinished(lookupFailure, endIndex);
             });
   }
 

@@ -1,5 +1,13 @@
 package dev.tiller.cli.upgrade;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import dev.tiller.client.Worker;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.Message;
+import dev.tiller.client.LowLevelClient;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -98,7 +106,58 @@ class RollingUpgradeTest {
                   ::join)
           .hasMessageContaining("tiller cluster upgrade");
       assertThatThrownBy(admin.upgradeCluster()::join).hasMessageContaining("the previous release");
+      verifyMessageFeaturesAreRefused(client);
     }
+  }
+
+  /** An old leader would answer {@code INVALID_REQUEST}, about a field that nobody set. */
+  private static void verifyMessageFeaturesAreRefused(TillerClient client) {
+    AdminClient admin = client.getAdminClient();
+    long routeKey = RouteKeys.ofKey(admin.createQueue("jobs", QueueOptions.DEFAULT).join().id(), ByteString.copyFromUtf8("k"));
+    waitUntil(
+        () -> {
+          ClusterStatus.Shard shard = findShard(admin, routeKey);
+          admin.transferLeader(shard.shardId(), 2).join();
+          return shard.leaderId() == 2;
+        });
+    LowLevelClient requests = client.getLowLevelClient();
+    Message message = Message.of("jobs", "k", new byte[0]);
+    Message expiring = message.withTtl(Duration.ofMinutes(1));
+    long epoch = requests.openProducer("source", 0).join().epoch();
+    requests.send("source", epoch, 1, List.of(message)).join();
+    String lease = requests.receive("jobs", ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT)).join().get(0).lease();
+
+    assertThat(
+            List.<CompletableFuture<?>>of(
+                requests.send("source", epoch, 2, List.of(expiring)),
+                requests.commit(lease, 1, StateChange.KEEP, List.of(expiring), List.of()),
+                requests.defer(lease, Duration.ofSeconds(1))))
+        .allSatisfy(result -> assertThatThrownBy(result::join).hasMessageContaining("UNSUPPORTED_VERSION"));
+
+    requests.release(lease).join();
+    BlockingQueue<Throwable> errors = new LinkedBlockingQueue<>();
+    try (Worker unused =
+        client
+            .newWorker("jobs")
+            .onError(errors::add)
+            .start(
+                (received, transaction) -> {
+                  if (received.attempt() == 1) {
+                    transaction.setTimer("deadline", Duration.ofSeconds(1), new byte[0]);
+                  } else {
+                    transaction.defer(Duration.ofSeconds(1));
+                  }
+                })) {
+      waitUntil(() -> errors.size() >= 2);
+    }
+    assertThat(errors).allSatisfy(error -> assertThat(error).hasMessageContaining("UNSUPPORTED_VERSION"));
+  }
+
+  private static ClusterStatus.Shard findShard(AdminClient admin, long routeKey) {
+    return readStatus(admin).shards().stream()
+        .filter(shard -> shard.startKey() <= routeKey && routeKey < shard.endKey())
+        .findAny()
+        .orElseThrow();
   }
 
   private static String buildPreviousRelease() {
@@ -115,10 +174,7 @@ class RollingUpgradeTest {
       waitUntil(
           () -> {
             ClusterStatus.Shard shard =
-                readStatus(admin).shards().stream()
-                    .filter(other -> other.startKey() <= splitKey && splitKey < other.endKey())
-                    .findAny()
-                    .orElseThrow();
+findShard(admin, splitKey);
             if (shard.startKey() != splitKey) {
               admin.splitShard(shard.shardId(), splitKey).join();
             }
