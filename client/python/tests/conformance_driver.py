@@ -1,6 +1,7 @@
 """Executes the commands of the conformance suite; ClientProcess.java describes them."""
 
 import json
+import ssl
 import sys
 import time
 from base64 import b64decode
@@ -42,6 +43,25 @@ class Driver:
 
     def unsubscribe(self, topic, queue):
         self.client.delete_subscription(topic, queue)
+
+    def administer(self, urls, token, ca_file, name):
+        context = ssl.create_default_context(cafile=ca_file)
+        with tiller.Client(urls, token=token, ssl_context=context) as client:
+            client.put_topic(name)
+            client.put_subscription(name, name)
+            results = [client.get_topic(name)["subscriptions"][0]["queue"]]
+            results.append(len(client.list_topics(name)))
+            client.delete_topic(name)
+            results.append(len(client.list_topics(name)))
+            client.set_quota(name, max_queues=7)
+            results += [q["max_queues"] for q in client.list_quotas() if q["prefix"] == name]
+            client.delete_quota(name)
+            results.append(sum(quota["prefix"] == name for quota in client.list_quotas()))
+            results.append(client.rotate_token(name))
+            client.cancel_token_rotation(name)
+            results.append(client.rotate_token(name))
+            client.finish_token_rotation(name)
+            return results
 
     def flush(self):
         self.producer.flush()

@@ -42,6 +42,27 @@ export interface ClientOptions {
 /** Settings or counts of a queue under their HTTP names, such as `lease_ms` and `ready`. */
 export type QueueFields = Record<string, string | number | boolean | null>;
 
+/** A topic, with the HTTP API's field names. */
+export interface TopicSummary {
+  name: string;
+  id: number;
+  idempotency_window_ms: number;
+  created_at: string;
+  subscription_count: number;
+}
+
+/** A topic with the subscriptions that the token may see. */
+export interface TopicInfo extends TopicSummary {
+  subscriptions: { topic: string; queue: string; header_equals: Record<string, string> }[];
+}
+
+/** The limits of a quota, with the HTTP API's field names. 0 removes a limit. */
+export interface QuotaLimits {
+  max_bytes?: number;
+  max_queues?: number;
+  max_sends_per_s?: number;
+}
+
 /** The connections to one cluster. Share one in a process. */
 export class Client extends Closeable {
   private readonly transport: Transport;
@@ -158,8 +179,35 @@ export class Client extends Closeable {
   }
 
   /** Creates a topic or changes its `idempotency_window_ms`, and returns its HTTP fields. */
-  async putTopic(topic: string, settings: QueueFields = {}): Promise<Record<string, unknown>> {
+  async putTopic(topic: string, settings: QueueFields = {}): Promise<TopicInfo> {
     return this.writeWithTicket("PUT", formatPath("topics", topic), settings);
+  }
+
+  /** Returns a topic with its subscriptions. */
+  async getTopic(topic: string): Promise<TopicInfo> {
+    return this.readApi(formatPath("topics", topic));
+  }
+
+  /** Returns the topics whose names start with `prefix`. */
+  async listTopics(prefix = ""): Promise<TopicSummary[]> {
+    const topics: TopicSummary[] = [];
+    const query = new URLSearchParams({ prefix });
+    for (;;) {
+      const page = await this.readApi<{ topics: TopicSummary[]; next_after: string | null }>(
+        `${formatPath("topics")}?${query.toString()}`,
+      );
+      topics.push(...page.topics);
+      if (page.next_after === null) {
+        return topics;
+      }
+      query.set("after", page.next_after);
+    }
+  }
+
+  /** Deletes a topic and its subscriptions. The queues keep their copies. */
+  async deleteTopic(topic: string): Promise<void> {
+    const { id } = await this.getTopic(topic);
+    await this.writeWithTicket("DELETE", formatPath("topics", topic), undefined, { id: `${id}` });
   }
 
   /** Gives `queue` a copy of each later message of `topic` that has all of `headerEquals`. */
@@ -178,6 +226,37 @@ export class Client extends Closeable {
     await this.writeWithTicket("DELETE", formatPath("topics", topic, "subscriptions", queue));
   }
 
+  /** Creates a quota, or changes the given limits. Returns its limits and usage. */
+  async setQuota(prefix: string, limits: QuotaLimits): Promise<QueueFields> {
+    return this.writeWithTicket("PUT", formatPath("quotas", prefix), limits);
+  }
+
+  /** Returns the limits and usage of each quota on whose prefix the token has a right. */
+  async listQuotas(): Promise<QueueFields[]> {
+    return (await this.readApi<{ quotas: QueueFields[] }>(formatPath("quotas"))).quotas;
+  }
+
+  /** Removes a quota, if it exists. */
+  async deleteQuota(prefix: string): Promise<void> {
+    await this.writeWithTicket("DELETE", formatPath("quotas", prefix));
+  }
+
+  /** Gives a token a second secret, and returns it. After OUTCOME_UNKNOWN, cancel first. */
+  async rotateToken(name: string): Promise<string> {
+    const path = formatPath("tokens", name, "rotate");
+    return (await this.writeWithTicket<{ secret: string }>("POST", path)).secret;
+  }
+
+  /** Revokes the older secret of a token, if it has two. */
+  async finishTokenRotation(name: string): Promise<void> {
+    await this.writeWithTicket("POST", formatPath("tokens", name, "finish-rotation"));
+  }
+
+  /** Revokes the newer secret of a token, if it has two. */
+  async cancelTokenRotation(name: string): Promise<void> {
+    await this.writeWithTicket("POST", formatPath("tokens", name, "cancel-rotation"));
+  }
+
   protected override async finishWork(timeoutMs: number): Promise<void> {
     this.closing = true;
     const deadline = performance.now() + timeoutMs;
@@ -194,14 +273,20 @@ export class Client extends Closeable {
   }
 
   /** Makes a write whose late copy cannot undo a later one. */
-  private writeWithTicket<T>(method: string, path: string, body?: object): Promise<T> {
+  private writeWithTicket<T>(
+    method: string,
+    path: string,
+    body?: object,
+    guards: Record<string, string> = {},
+  ): Promise<T> {
     const content = body ? JSON.stringify(body) : "";
     let ticket = "";
     return this.retryAttempt(async () => {
       // The first request may only fetch the ticket.
       for (let requestCount = 0; requestCount < 2; requestCount++) {
         try {
-          return await this.transport.sendRequest<T>(method, `${path}?ticket=${ticket}`, content);
+          const query = new URLSearchParams({ ...guards, ticket }).toString();
+          return await this.transport.sendRequest<T>(method, `${path}?${query}`, content);
         } catch (error) {
           if (!(error instanceof StaleTicketError)) {
             throw error;

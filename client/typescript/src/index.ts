@@ -1,6 +1,13 @@
 /** Producers and workers for Tiller, the exactly-once work queue. */
 
-export { Client, type ClientOptions, type QueueFields } from "./client.js";
+export {
+  Client,
+  type ClientOptions,
+  type QueueFields,
+  type QuotaLimits,
+  type TopicInfo,
+  type TopicSummary,
+} from "./client.js";
 export { type ErrorCode, TillerError } from "./errors.js";
 export type { IdempotentReceipt, IdempotentSendOptions } from "./idempotent.js";
 export type { Content, Destination, Message, SendOptions } from "./messages.js";

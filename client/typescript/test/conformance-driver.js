@@ -1,5 +1,6 @@
 // Executes the commands of the conformance suite; ClientProcess.java describes them.
 
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, TillerError } from "tiller-client";
@@ -96,6 +97,26 @@ const commands = {
     await client.putSubscription(topic, queue, header_equals);
   },
   unsubscribe: ({ topic, queue }) => client.deleteSubscription(topic, queue),
+  async administer({ urls, token, ca_file, name }) {
+    const admin = new Client(urls, { token, tls: { ca: readFileSync(ca_file) } });
+    const listOwnQuotas = async () =>
+      (await admin.listQuotas()).filter((quota) => quota.prefix === name);
+    await admin.putTopic(name);
+    await admin.putSubscription(name, name);
+    const results = [(await admin.getTopic(name)).subscriptions[0].queue];
+    results.push((await admin.listTopics(name)).length);
+    await admin.deleteTopic(name);
+    results.push((await admin.listTopics(name)).length);
+    await admin.setQuota(name, { max_queues: 7 });
+    results.push((await listOwnQuotas())[0].max_queues);
+    await admin.deleteQuota(name);
+    results.push((await listOwnQuotas()).length, await admin.rotateToken(name));
+    await admin.cancelTokenRotation(name);
+    results.push(await admin.rotateToken(name));
+    await admin.finishTokenRotation(name);
+    await admin.close();
+    return results;
+  },
   async flush() {
     await producer.flush();
     return Promise.all(outcomes.splice(0));

@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
+from urllib.parse import urlencode
 
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
@@ -219,6 +220,26 @@ class Client(Closeable):
         """Creates a topic or changes its idempotency_window_ms, and returns its HTTP fields."""
         return self._write_with_ticket("PUT", format_path("topics", topic), encode_json(settings))
 
+    def get_topic(self, topic: str) -> dict[str, Any]:
+        """Returns a topic's HTTP fields, with its "subscriptions"."""
+        return self._call_api("GET", format_path("topics", topic))
+
+    def list_topics(self, prefix: str = "") -> list[dict[str, Any]]:
+        """Returns the topics whose names start with `prefix`, without their subscriptions."""
+        topics: list[dict[str, Any]] = []
+        query = {"prefix": prefix}
+        while True:
+            page = self._call_api("GET", f"{format_path('topics')}?{urlencode(query)}")
+            topics += page["topics"]
+            if page["next_after"] is None:
+                return topics
+            query["after"] = page["next_after"]
+
+    def delete_topic(self, topic: str) -> None:
+        """Deletes a topic and its subscriptions. The queues keep their copies."""
+        topic_id = self.get_topic(topic)["id"]
+        self._write_with_ticket("DELETE", format_path("topics", topic), b"", id=topic_id)
+
     def put_subscription(
         self, topic: str, queue: str, header_equals: Mapping[str, str] | None = None
     ) -> None:
@@ -230,6 +251,31 @@ class Client(Closeable):
     def delete_subscription(self, topic: str, queue: str) -> None:
         """Ends a subscription, if it exists."""
         self._write_with_ticket("DELETE", format_path("topics", topic, "subscriptions", queue), b"")
+
+    def set_quota(self, prefix: str, **limits: int) -> dict[str, Any]:
+        """Creates a quota or changes `limits`: max_bytes, max_queues or max_sends_per_s."""
+        return self._write_with_ticket("PUT", format_path("quotas", prefix), encode_json(limits))
+
+    def list_quotas(self) -> list[dict[str, Any]]:
+        """Returns the limits and usage of each quota on whose prefix the token has a right."""
+        return list(self._call_api("GET", format_path("quotas"))["quotas"])
+
+    def delete_quota(self, prefix: str) -> None:
+        """Removes a quota, if it exists."""
+        self._write_with_ticket("DELETE", format_path("quotas", prefix), b"")
+
+    def rotate_token(self, name: str) -> str:
+        """Gives a token a second secret, and returns it. After OUTCOME_UNKNOWN, cancel first."""
+        reply = self._write_with_ticket("POST", format_path("tokens", name, "rotate"), b"")
+        return str(reply["secret"])
+
+    def finish_token_rotation(self, name: str) -> None:
+        """Revokes the older secret of a token, if it has two."""
+        self._write_with_ticket("POST", format_path("tokens", name, "finish-rotation"), b"")
+
+    def cancel_token_rotation(self, name: str) -> None:
+        """Revokes the newer secret of a token, if it has two."""
+        self._write_with_ticket("POST", format_path("tokens", name, "cancel-rotation"), b"")
 
     def wait_for_shutdown(self) -> None:
         """Blocks the main thread until SIGINT or SIGTERM, or until the client starts to close."""
@@ -254,7 +300,7 @@ class Client(Closeable):
         deadline = time.monotonic() + REQUEST_TIMEOUT_S
         return retry_request(attempt, deadline, self._resources.closed, has_effect=method != "GET")
 
-    def _write_with_ticket(self, method: str, path: str, body: bytes) -> JsonObject:
+    def _write_with_ticket(self, method: str, path: str, body: bytes, **guards: int) -> JsonObject:
         """Makes a write whose late copy cannot undo a later one."""
         ticket = ""
 
@@ -262,7 +308,7 @@ class Client(Closeable):
             nonlocal ticket
             for _ in range(2):  # The first request may only fetch the ticket.
                 try:
-                    uri = f"{path}?ticket={ticket}"
+                    uri = f"{path}?{urlencode({**guards, 'ticket': ticket})}"
                     return self._resources.transport.send_request(method, uri, body, timeout)
                 except StaleTicketError as error:
                     ticket = error.ticket

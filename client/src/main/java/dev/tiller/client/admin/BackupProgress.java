@@ -9,4 +9,9 @@ package dev.tiller.client.admin;
  * @param alreadyFormed an earlier request completed the restore, and the changes since then remain
  */
 public record BackupProgress(
-    String backupId, long createdAtMs, long copiedBytes, long totalBytes, String clusterId, boolean alreadyFormed) {}
+    String backupId,
+    long createdAtMs,
+    long copiedBytes,
+    long totalBytes,
+    String clusterId,
+    boolean alreadyFormed) {}

@@ -1,20 +1,15 @@
 package dev.tiller.client.internal;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.DateConflictException;
 import dev.tiller.client.proxy.IdleSessionException;
-import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Nack;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the failures of single attempts to the exceptions of whole operations. */

@@ -1,15 +1,15 @@
 package dev.tiller.client.internal;
 
-import dev.tiller.protocol.wire.Nack;
-import dev.tiller.protocol.packed.MessageView;
-import java.util.List;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.GetRouting;
+import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Request;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -8,6 +8,7 @@ import dev.tiller.gateway.api.ProducerApi;
 import dev.tiller.gateway.api.QuotaApi;
 import dev.tiller.gateway.api.RankingApi;
 import dev.tiller.gateway.api.RepairApi;
+import dev.tiller.gateway.api.TokenApi;
 import dev.tiller.gateway.api.TopicApi;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
@@ -177,6 +178,7 @@ public final class Gateway implements AutoCloseable {
     RepairApi.addRoutes(api);
     ClusterApi.addRoutes(api);
     QuotaApi.addRoutes(api);
+    TokenApi.addRoutes(api);
     extension.accept(api);
     router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));
     router.get("/readyz").handler(createProbeHandler(probes.canServe(), "ready"));

@@ -1,9 +1,7 @@
 package dev.tiller.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.Map;
+
 import com.google.common.collect.Iterables;
 import dev.tiller.backup.BackupIds;
 import dev.tiller.backup.BackupLocation;
@@ -25,10 +23,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** One choice of replicas, and their reconciliation. It is usable while its recovery is open. */
 public final class RecoveryPlan {
@@ -143,7 +143,9 @@ public final class RecoveryPlan {
     Map<BrokerData, List<SurvivingReplica>> replicasByBroker =
         survey.replicas.stream()
             .filter(replica -> replica.damage != null)
-            .collect(Collectors.groupingBy(replica -> replica.broker, LinkedHashMap::new, Collectors.toList()));
+            .collect(
+                Collectors.groupingBy(
+                    replica -> replica.broker, LinkedHashMap::new, Collectors.toList()));
     return replicasByBroker.values().stream()
         .map(
             replicas ->
@@ -151,7 +153,10 @@ public final class RecoveryPlan {
                     + (replicas.size() == 1
                         ? ""
                         : "; also damaged there: shards "
-                            + replicas.stream().skip(1).map(replica -> replica.log.shardId()).toList()))
+                            + replicas.stream()
+                                .skip(1)
+                                .map(replica -> replica.log.shardId())
+                                .toList()))
         .toList();
   }
 

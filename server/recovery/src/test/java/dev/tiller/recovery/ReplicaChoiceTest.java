@@ -203,7 +203,10 @@ class ReplicaChoiceTest extends RecoveryFixture {
 
     recoverCluster();
 
-    assertThat(report.damagedReplicas()).singleElement().asString().contains("shard 1 in broker-1", "shards [2]");
+    assertThat(report.damagedReplicas())
+        .singleElement()
+        .asString()
+        .contains("shard 1 in broker-1", "shards [2]");
   }
 
   @Test

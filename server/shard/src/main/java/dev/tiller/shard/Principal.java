@@ -13,7 +13,9 @@ public interface Principal {
   /** Returns the name that owns the caller's producer sessions and leases. */
   String getName();
 
-  /** Returns whether the caller may use the producer sessions of the principal {@code ownerName}. */
+  /**
+   * Returns whether the caller may use the producer sessions of the principal {@code ownerName}.
+   */
   default boolean canUseSessionsOf(String ownerName) {
     return getName().equals(ownerName);
   }

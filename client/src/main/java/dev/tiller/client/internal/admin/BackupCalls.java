@@ -79,6 +79,7 @@ public final class BackupCalls {
         status.getCreatedAtMs(),
         status.getCopiedBytes(),
         status.getTotalBytes(),
-        status.getClusterId(), status.getAlreadyFormed());
+        status.getClusterId(),
+        status.getAlreadyFormed());
   }
 }

@@ -1,5 +1,7 @@
 package dev.tiller.client.internal.admin;
 
+import dev.tiller.protocol.wire.SplitShard;
+import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterStatus;
@@ -254,5 +256,17 @@ final class ControlConversions {
   private static <T extends Number> T checkNotNegative(String parameter, T value) {
     Errors.throwIfRefused(Validation.checkRange(parameter, value.longValue(), 0, Long.MAX_VALUE));
     return value;
+  }
+
+  /** Leaves it to the controller to refuse a {@code shardId} that {@code report} lacks. */
+  static ControllerRequest.Builder createSplitShard(
+      int shardId, int partCount, ClusterReport report) {
+    SplitShard.Builder request = SplitShard.newBuilder().setShardId(shardId);
+    for (ShardReport shard : report.getShardsList()) {
+      if (shard.getRoute().getShardId() == shardId) {
+        request.setPartCount(partCount).setExpectedEndKey(shard.getRoute().getEndKey());
+      }
+    }
+    return ControllerRequest.newBuilder().setSplitShard(request);
   }
 }

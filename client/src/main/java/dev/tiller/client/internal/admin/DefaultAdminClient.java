@@ -24,6 +24,8 @@ import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AgentRequest;
@@ -287,7 +289,7 @@ public final class DefaultAdminClient implements AdminClient {
   public CompletableFuture<Void> splitShardIntoParts(int shardId, int partCount) {
     return writeAfterRead(
         ControllerRequest.newBuilder().setGetClusterStatus(GetClusterStatus.getDefaultInstance()),
-        response -> createSplitShard(shardId, partCount, response.getClusterReport()),
+        response -> ControlConversions.createSplitShard(shardId, partCount, response.getClusterReport()),
         () -> {});
   }
 
@@ -479,10 +481,12 @@ public final class DefaultAdminClient implements AdminClient {
                       operation,
                       writeRequestFactory.apply(response.getController()),
                       operation.afterWrite(complete));
+          // The read bypasses callController, which would spend a proxied ticket on it.
+          RequestBody read = ProtobufRequest.of(Request.newBuilder().setController(readRequest));
           operation.requireFeatureLevel(
               featureLevel,
               feature,
-              () -> callController(operation, readRequest, operation.afterRead(write)));
+              () -> operation.callKey(RouteKeys.CONTROLLER_KEY, read, operation.afterRead(write)));
         });
   }
 
@@ -574,18 +578,6 @@ public final class DefaultAdminClient implements AdminClient {
       RetryingRequest.Callback callback) {
     operation.callKey(
         RouteKeys.CONTROLLER_KEY, Request.newBuilder().setController(request), callback);
-  }
-
-  /** Leaves it to the controller to refuse a {@code shardId} that {@code report} lacks. */
-  private static ControllerRequest.Builder createSplitShard(
-      int shardId, int partCount, ClusterReport report) {
-    SplitShard.Builder request = SplitShard.newBuilder().setShardId(shardId);
-    for (ShardReport shard : report.getShardsList()) {
-      if (shard.getRoute().getShardId() == shardId) {
-        request.setPartCount(partCount).setExpectedEndKey(shard.getRoute().getEndKey());
-      }
-    }
-    return ControllerRequest.newBuilder().setSplitShard(request);
   }
 
   private static ControllerRequest.Builder createDeleteQueue(String name, int queueId) {

@@ -1,7 +1,5 @@
 package dev.tiller.client.internal.lowlevel;
 
-import dev.tiller.protocol.wire.Response;
-import dev.tiller.client.internal.FeatureLevelCache;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.AnonymousSession;
 import dev.tiller.client.CommitReceipt;
@@ -16,6 +14,7 @@ import dev.tiller.client.TimerChange;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.lease.StagedTimer;
@@ -35,6 +34,7 @@ import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.ReadState;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
@@ -336,7 +336,8 @@ public final class DefaultLowLevelClient implements LowLevelClient {
         operation -> {
           RunSequencer.Sender sender =
               sequencer.appendOperation(nack.getLease(), nack.getIndex(), operation);
-          Runnable send = () ->
+          Runnable send =
+              () ->
                   sender.sendRequest(
                       ProtobufRequest.of(Request.newBuilder().setNack(nack)),
                       () -> operation.afterWrite(response -> operation.complete(null)));
@@ -344,7 +345,11 @@ public final class DefaultLowLevelClient implements LowLevelClient {
               operation,
               nack.getLease().getRouteKey(),
               List.of(),
-              () -> operation.requireFeatureLevel(FeatureLevelCache.getRequiredLevel(nack), FeatureLevelCache.MESSAGE_FEATURES, send));
+              () ->
+                  operation.requireFeatureLevel(
+                      FeatureLevelCache.getRequiredLevel(nack),
+                      FeatureLevelCache.MESSAGE_FEATURES,
+                      send));
         });
   }
 
@@ -387,12 +392,15 @@ public final class DefaultLowLevelClient implements LowLevelClient {
       operation.fail(Errors.toException(refusal));
       return;
     }
-    operation.requireFeatureLevel(FeatureLevelCache.getRequiredLevel(send.messages()), FeatureLevelCache.MESSAGE_FEATURES, () ->
-    operation.callKey(
-        send.session().getRouteKey(),
-        send,
-        operation.afterWrite(
-            response -> onSendResult(operation, producerId, send, response.getSend()))));
+    operation.requireFeatureLevel(
+        FeatureLevelCache.getRequiredLevel(send.messages()),
+        FeatureLevelCache.MESSAGE_FEATURES,
+        () ->
+            operation.callKey(
+                send.session().getRouteKey(),
+                send,
+                operation.afterWrite(
+                    response -> onSendResult(operation, producerId, send, response.getSend()))));
   }
 
   private static void onSendResult(
@@ -419,9 +427,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
       operation.fail(Errors.toException(refusal));
       return;
     }
-    Consumer<Response> onCommitted = response -> operation.complete(new CommitReceipt(response.getCommit().getDuplicate()));
-    operation.requireFeatureLevel(FeatureLevelCache.getRequiredLevel(commit.outputs()), FeatureLevelCache.MESSAGE_FEATURES, () ->
-    sender.sendRequest(commit, () -> operation.afterLeaseWrite(onCommitted)));
+    Consumer<Response> onCommitted =
+        response -> operation.complete(new CommitReceipt(response.getCommit().getDuplicate()));
+    operation.requireFeatureLevel(
+        FeatureLevelCache.getRequiredLevel(commit.outputs()),
+        FeatureLevelCache.MESSAGE_FEATURES,
+        () -> sender.sendRequest(commit, () -> operation.afterLeaseWrite(onCommitted)));
   }
 
   private static void submitRenew(ClientCall<Duration> operation, Renew renew) {

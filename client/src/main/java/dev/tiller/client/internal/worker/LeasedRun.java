@@ -1,16 +1,15 @@
 package dev.tiller.client.internal.worker;
 
 import static java.util.Objects.requireNonNull;
-import dev.tiller.client.internal.FeatureLevelCache;
+
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
-import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.LeaseView;
-import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Renew;
@@ -263,7 +262,11 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
                 sendNack(nack);
               } else {
                 // The lease expires instead of being deferred, which the application should learn.
-                worker.getListeners().reportError(requireNonNull(execution.getUnsuccessfulTransaction()).getMessage(), refusal);
+                worker
+                    .getListeners()
+                    .reportError(
+                        requireNonNull(execution.getUnsuccessfulTransaction()).getMessage(),
+                        refusal);
                 worker.onLeaseDropped();
                 endRun(null);
               }

@@ -1,10 +1,10 @@
 package dev.tiller.client.internal.worker;
 
-import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.subscription.CreditAccount;

@@ -88,8 +88,8 @@ final class RestoreCoordinator {
   }
 
   /**
-   * Runs {@code onConfirmed} unless the request selects the newest backup and {@code cluster}, which
-   * {@link #matchesBackup}, came from another one.
+   * Runs {@code onConfirmed} unless the request selects the newest backup and {@code cluster},
+   * which {@link #matchesBackup}, came from another one.
    */
   void confirmBackup(ClusterRecord cluster, Runnable onConfirmed) {
     if (!request.getBackupId().isEmpty()) {
@@ -147,7 +147,11 @@ final class RestoreCoordinator {
 
   void reportSuccess(ClusterRecord cluster) {
     sendStatus(
-        createStatus(cluster).setCopiedBytes(totalBytes).setClusterId(cluster.getClusterId()).setAlreadyFormed(promises.values().stream().noneMatch(promise -> promise.getClusterId().isEmpty())));
+        createStatus(cluster)
+            .setCopiedBytes(totalBytes)
+            .setClusterId(cluster.getClusterId())
+            .setAlreadyFormed(
+                promises.values().stream().noneMatch(promise -> promise.getClusterId().isEmpty())));
   }
 
   private void readBackup(String backupId, Consumer<Backup> onRead) {

@@ -32,6 +32,10 @@ final class WriteGuard {
       case UPGRADE_CLUSTER -> runWrite(ticket, "feature level", write);
       case PUT_QUOTA -> runWrite(ticket, "quota " + request.getPutQuota().getPrefix(), write);
       case DELETE_QUOTA -> runWrite(ticket, "quota " + request.getDeleteQuota().getPrefix(), write);
+      case ADD_TOKEN_SECRET ->
+          runWrite(ticket, "token " + request.getAddTokenSecret().getName(), write);
+      case REVOKE_TOKEN_SECRET ->
+          runWrite(ticket, "token " + request.getRevokeTokenSecret().getName(), write);
       case CONFIGURE_CLUSTER -> runWrite(ticket, "cluster", write);
       case MOVE_REPLICA ->
           runWrite(ticket, "shard " + request.getMoveReplica().getShardId(), write);

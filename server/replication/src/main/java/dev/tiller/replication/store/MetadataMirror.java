@@ -45,7 +45,9 @@ public final class MetadataMirror implements CheckpointReader {
       if (store.multiGet(List.of(DUPLICATE_PREFIX)).get(0) == null) {
         throw damage;
       }
-      LOG.error("Reading the duplicates of the checkpoint store's damaged metadata: {}", damage.getMessage());
+      LOG.error(
+          "Reading the duplicates of the checkpoint store's damaged metadata: {}",
+          damage.getMessage());
       loadRecords(store, DUPLICATE_PREFIX);
     }
   }

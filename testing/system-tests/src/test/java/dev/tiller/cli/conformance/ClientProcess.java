@@ -8,6 +8,7 @@ import dev.tiller.gateway.json.JsonOutput;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -71,6 +72,17 @@ final class ClientProcess implements AutoCloseable {
   List<String> sendIdempotent(Input message, String idempotencyKey) {
     return executeCommand(
         "send_idempotent", Map.of("message", message, "idempotency_key", idempotencyKey));
+  }
+
+  /**
+   * Administers the topic, quota and token {@code name} with a client of its own. Returns the
+   * topic's subscriber, the topic count before and after its deletion, the quota's {@code
+   * max_queues}, the quota count after its deletion, a cancelled secret and the final secret.
+   */
+  List<String> administerObjects(String url, String token, Path caFile, String name) {
+    return executeCommand(
+        "administer",
+        Map.of("urls", List.of(url), "token", token, "ca_file", caFile.toString(), "name", name));
   }
 
   /** Creates a topic and a subscription. A message names the topic with "#" before its name. */

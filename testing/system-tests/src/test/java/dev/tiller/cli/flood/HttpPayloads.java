@@ -32,6 +32,9 @@ final class HttpPayloads {
       GET /v1/quotas
       PUT /v1/quotas/{prefix}
       DELETE /v1/quotas/{prefix}
+      POST /v1/tokens/{name}/rotate
+      POST /v1/tokens/{name}/finish-rotation
+      POST /v1/tokens/{name}/cancel-rotation
       GET /v1/topics?limit=1000
       PUT /v1/topics/{topic}
       GET /v1/topics/{topic}
@@ -91,6 +94,7 @@ final class HttpPayloads {
     HttpPayloads builder = new HttpPayloads(broker);
     builder.parameters.put("lease", data.createLease());
     builder.parameters.put("prefix", "unused");
+    builder.parameters.put("name", "unused");
     SMALL_ROUTES.forEach(route -> builder.addRequest(route, ""));
     builder.addGuardedRequest("POST", "/v1/queues/{queue}/purge", "");
     builder.addWrites(client, data);

@@ -1,8 +1,5 @@
 package dev.tiller.cli.security;
 
-import dev.tiller.verifier.cluster.LocalCluster;
-import dev.tiller.client.admin.RestoreOptions;
-import dev.tiller.client.admin.BackupLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.Tiller;
@@ -12,9 +9,12 @@ import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.ProducerInfo;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TokenGrant;
+import dev.tiller.verifier.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -85,16 +85,20 @@ class ProducerOwnershipTest {
   }
 
   @Test
-  void restoredClusterWithoutSecurityLetsAnyoneUseTheName(@TempDir Path directory) throws IOException {
+  void restoredClusterWithoutSecurityLetsAnyoneUseTheName(@TempDir Path directory)
+      throws IOException {
     BackupLocation location = BackupLocation.ofDirectory(directory.toString());
     admin.createBackup(location, 0, progress -> {}).join();
 
     try (LocalCluster copy =
-            LocalCluster.builder(1).restoreFrom(new RestoreOptions(location, "", 1), progress -> {}).start();
+            LocalCluster.builder(1)
+                .restoreFrom(new RestoreOptions(location, "", 1), progress -> {})
+                .start();
         TillerClient client = copy.createClientBuilder().build()) {
       sendRows(client, 0, 5);
 
-      ProducerInfo producer = client.getAdminClient().getProducerAdmin().describeProducer(name).join();
+      ProducerInfo producer =
+          client.getAdminClient().getProducerAdmin().describeProducer(name).join();
       assertThat(producer.nextSequence()).isEqualTo(6);
       assertThat(producer.owner()).isEqualTo(name);
     }

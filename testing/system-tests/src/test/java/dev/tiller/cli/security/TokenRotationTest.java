@@ -2,6 +2,7 @@ package dev.tiller.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.cli.http.HttpCaller;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.LowLevelClient;
@@ -13,6 +14,7 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -77,6 +79,27 @@ class TokenRotationTest {
         assertRefused(newClient);
       }
     }
+  }
+
+  @Test
+  void lateHttpRequestDoesNotEndALaterRotation() throws IOException {
+    HttpCaller http =
+        HttpCaller.forSecuredBroker(secured.cluster().getBroker(0), secured.files().getCaFile())
+            .withHeader("Authorization", "Bearer " + secured.files().readRootToken());
+    String path = "/v1/tokens/" + name;
+    http.post(path + "/rotate", "").expectProblem(428, "GUARD_REQUIRED");
+    http.sendGuarded("POST", path + "/rotate", "").expectSuccess();
+    String finishUrl = http.fetchRetryUrl("POST", path + "/finish-rotation", "");
+    http.post(finishUrl, "").expectSuccess();
+    http.sendGuarded("POST", path + "/rotate", "").expectSuccess();
+
+    http.post(finishUrl, "").expectProblem(409, "CONFLICT");
+    http.post(path + "/cancel-rotation", "").expectProblem(428, "GUARD_REQUIRED");
+
+    assertThat(admin.listTokens().join())
+        .filteredOn(token -> token.name().equals(name))
+        .map(TokenInfo::rotating)
+        .containsExactly(true);
   }
 
   private TillerClient connectClient(String secret) {

@@ -1,19 +1,17 @@
 package dev.tiller.cli.upgrade;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import dev.tiller.client.Worker;
-import dev.tiller.client.StateChange;
-import dev.tiller.client.ReceiveOptions;
-import dev.tiller.client.Message;
-import dev.tiller.client.LowLevelClient;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.cli.http.HttpCaller;
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Message;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.Worker;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.ClusterStatus;
@@ -31,8 +29,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -113,7 +113,10 @@ class RollingUpgradeTest {
   /** An old leader would answer {@code INVALID_REQUEST}, about a field that nobody set. */
   private static void verifyMessageFeaturesAreRefused(TillerClient client) {
     AdminClient admin = client.getAdminClient();
-    long routeKey = RouteKeys.ofKey(admin.createQueue("jobs", QueueOptions.DEFAULT).join().id(), ByteString.copyFromUtf8("k"));
+    long routeKey =
+        RouteKeys.ofKey(
+            admin.createQueue("jobs", QueueOptions.DEFAULT).join().id(),
+            ByteString.copyFromUtf8("k"));
     waitUntil(
         () -> {
           ClusterStatus.Shard shard = findShard(admin, routeKey);
@@ -125,14 +128,20 @@ class RollingUpgradeTest {
     Message expiring = message.withTtl(Duration.ofMinutes(1));
     long epoch = requests.openProducer("source", 0).join().epoch();
     requests.send("source", epoch, 1, List.of(message)).join();
-    String lease = requests.receive("jobs", ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT)).join().get(0).lease();
+    String lease =
+        requests
+            .receive("jobs", ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT))
+            .join()
+            .get(0)
+            .lease();
 
     assertThat(
             List.<CompletableFuture<?>>of(
                 requests.send("source", epoch, 2, List.of(expiring)),
                 requests.commit(lease, 1, StateChange.KEEP, List.of(expiring), List.of()),
                 requests.defer(lease, Duration.ofSeconds(1))))
-        .allSatisfy(result -> assertThatThrownBy(result::join).hasMessageContaining("UNSUPPORTED_VERSION"));
+        .allSatisfy(
+            result -> assertThatThrownBy(result::join).hasMessageContaining("UNSUPPORTED_VERSION"));
 
     requests.release(lease).join();
     BlockingQueue<Throwable> errors = new LinkedBlockingQueue<>();
@@ -150,7 +159,8 @@ class RollingUpgradeTest {
                 })) {
       waitUntil(() -> errors.size() >= 2);
     }
-    assertThat(errors).allSatisfy(error -> assertThat(error).hasMessageContaining("UNSUPPORTED_VERSION"));
+    assertThat(errors)
+        .allSatisfy(error -> assertThat(error).hasMessageContaining("UNSUPPORTED_VERSION"));
   }
 
   private static ClusterStatus.Shard findShard(AdminClient admin, long routeKey) {
@@ -173,8 +183,7 @@ class RollingUpgradeTest {
       long splitKey = RouteKeys.ofHash(queueId, 1 << 31);
       waitUntil(
           () -> {
-            ClusterStatus.Shard shard =
-findShard(admin, splitKey);
+            ClusterStatus.Shard shard = findShard(admin, splitKey);
             if (shard.startKey() != splitKey) {
               admin.splitShard(shard.shardId(), splitKey).join();
             }
