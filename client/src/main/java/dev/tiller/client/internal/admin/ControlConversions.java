@@ -1,7 +1,5 @@
 package dev.tiller.client.internal.admin;
 
-import dev.tiller.protocol.wire.SplitShard;
-import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterStatus;
@@ -19,6 +17,7 @@ import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.BrokerRoute;
 import dev.tiller.protocol.wire.ClusterReport;
+import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
 import dev.tiller.protocol.wire.CreateToken;
 import dev.tiller.protocol.wire.LocalReplica;
@@ -28,6 +27,7 @@ import dev.tiller.protocol.wire.QueueSettings;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TokenEntry;
 import java.time.Duration;
 import java.time.Instant;

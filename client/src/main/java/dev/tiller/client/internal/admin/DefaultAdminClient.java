@@ -50,7 +50,6 @@ import dev.tiller.protocol.wire.RemoveBroker;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.RestoreCluster;
-import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.UpgradeCluster;
@@ -289,7 +288,8 @@ public final class DefaultAdminClient implements AdminClient {
   public CompletableFuture<Void> splitShardIntoParts(int shardId, int partCount) {
     return writeAfterRead(
         ControllerRequest.newBuilder().setGetClusterStatus(GetClusterStatus.getDefaultInstance()),
-        response -> ControlConversions.createSplitShard(shardId, partCount, response.getClusterReport()),
+        response ->
+            ControlConversions.createSplitShard(shardId, partCount, response.getClusterReport()),
         () -> {});
   }
 

@@ -39,12 +39,17 @@ public record ScenarioContext(
   /** Starts brokers with 1 GiB of heap each, unless {@code customizer} changes it. */
   public LocalCluster startCluster(int brokerCount, Consumer<LocalBroker> customizer)
       throws IOException {
+    return createClusterBuilder(brokerCount, customizer).start();
+  }
+
+  /** Prepares {@link #startCluster(int, Consumer)} for further options. */
+  public LocalCluster.Builder createClusterBuilder(
+      int brokerCount, Consumer<LocalBroker> customizer) {
     return LocalCluster.builder(brokerCount)
         .temporaryParent(temporaryParent)
         .configureBrokers(broker -> broker.addJvmFlags(MEMORY_FLAGS))
         .configureBrokers(customizer)
-        .configureBrokers(brokerOverrides)
-        .start();
+        .configureBrokers(brokerOverrides);
   }
 
   /** Starts brokers with 3 GiB of heap each, as {@code tiller bench} does. */

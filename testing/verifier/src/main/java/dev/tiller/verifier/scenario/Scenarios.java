@@ -9,9 +9,17 @@ import dev.tiller.verifier.scenario.cluster.PausedBrokerScenario;
 import dev.tiller.verifier.scenario.cluster.QueueRampScenario;
 import dev.tiller.verifier.scenario.cluster.QueueSpreadScenario;
 import dev.tiller.verifier.scenario.cluster.RollingRestartScenario;
+import dev.tiller.verifier.scenario.cluster.RollingUpgradeScenario;
 import dev.tiller.verifier.scenario.cluster.SteadyPlacementScenario;
 import dev.tiller.verifier.scenario.cluster.WideQueueScenario;
 import dev.tiller.verifier.scenario.cluster.ZoneLossScenario;
+import dev.tiller.verifier.scenario.features.BackupScenario;
+import dev.tiller.verifier.scenario.features.DeliveryRateScenario;
+import dev.tiller.verifier.scenario.features.IdempotentSendScenario;
+import dev.tiller.verifier.scenario.features.RestoreScenario;
+import dev.tiller.verifier.scenario.features.SqsBatchScenario;
+import dev.tiller.verifier.scenario.features.TimerScenario;
+import dev.tiller.verifier.scenario.features.TopicScenario;
 import dev.tiller.verifier.scenario.scale.BacklogSizeScenario;
 import dev.tiller.verifier.scenario.scale.BacklogStallScenario;
 import dev.tiller.verifier.scenario.scale.ConstantBacklogScenario;
@@ -71,6 +79,15 @@ public final class Scenarios {
         new BrokerLossScenario(),
         new ZoneLossScenario(),
         new RollingRestartScenario(),
+        new RollingUpgradeScenario(),
+        new IdempotentSendScenario(),
+        new TopicScenario(),
+        new TimerScenario(),
+        new DeliveryRateScenario(),
+        new SqsBatchScenario(),
+        new BackupScenario(),
+        new RestoreScenario(100, 15_000_000),
+        new RestoreScenario(2000, 2_000_000),
         new ControllerOutageScenario(),
         new FleetFaultsScenario());
   }

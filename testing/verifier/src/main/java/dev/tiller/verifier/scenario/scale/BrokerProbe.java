@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.DoubleStream;
 
 /** Measures the resources that the running brokers of a local cluster use. Its methods block. */
-final class BrokerProbe implements AutoCloseable {
+public final class BrokerProbe implements AutoCloseable {
   /** 1 GiB of heap and 1 GiB of native memory. */
   private static final double MAX_RESIDENT_MIB = 2048;
 
@@ -24,7 +24,7 @@ final class BrokerProbe implements AutoCloseable {
   private final LocalCluster cluster;
   private final TillerClient client;
 
-  BrokerProbe(LocalCluster cluster) {
+  public BrokerProbe(LocalCluster cluster) {
     this.cluster = cluster;
     client =
         TillerClient.builder(cluster.getBootstrap()).requestTimeout(Duration.ofMinutes(1)).build();
@@ -59,7 +59,7 @@ final class BrokerProbe implements AutoCloseable {
   }
 
   /** Like {@link #measureLiveHeapMib}, once checkpoints have emptied an idle cluster's buffers. */
-  double measureIdleHeapMib() {
+  public double measureIdleHeapMib() {
     Waiting.waitUntil(
         () ->
             readMetric("tiller.replication.buffer.bytes").allMatch(bytes -> bytes < BYTES_PER_MIB),
@@ -86,7 +86,7 @@ final class BrokerProbe implements AutoCloseable {
    * Returns the largest resident anonymous memory of a broker. The heap is resident from the start,
    * so this value changes only with native memory.
    */
-  double measureResidentMib() throws IOException {
+  public double measureResidentMib() throws IOException {
     return readMaxStatusMib("RssAnon");
   }
 
@@ -139,7 +139,7 @@ final class BrokerProbe implements AutoCloseable {
         ";");
   }
 
-  static double measureSeconds(Runnable action) {
+  public static double measureSeconds(Runnable action) {
     long startNs = System.nanoTime();
     action.run();
     return (System.nanoTime() - startNs) / 1e9;

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * Raises the send rate in steps until the commits no longer follow it. The peak is the step with
  * the most commits, at any latency. Each send must yield one commit per stage.
  */
-record PeakSearch(ScenarioContext context, ScenarioReport report, LocalCluster cluster) {
+public record PeakSearch(ScenarioContext context, ScenarioReport report, LocalCluster cluster) {
   private static final int FIRST_SENDS_PER_SECOND = 20_000;
   private static final double RATE_FACTOR = 1.2;
   private static final int MAX_STEP_COUNT = 40;
@@ -29,7 +29,7 @@ record PeakSearch(ScenarioContext context, ScenarioReport report, LocalCluster c
   private static final int STEP_SECONDS = 5;
   private static final double MIN_COMMITTED_FRACTION = 0.9;
 
-  StepResult findPeak(WorkloadBuilder workload) {
+  public StepResult findPeak(WorkloadBuilder workload) {
     return findPeak(workload, run -> {});
   }
 
