@@ -1,5 +1,6 @@
 import type { SecureContextOptions } from "node:tls";
 import { isGeneratorFunction } from "node:util/types";
+import { BackupRenewer } from "./backup-renewer.js";
 import { Closeable } from "./closeable.js";
 import { MAX_TIMEOUT_MS } from "./condition.js";
 import { checkOptionNames, checkRange, StaleTicketError, TillerError } from "./errors.js";
@@ -66,6 +67,7 @@ export interface QuotaLimits {
 /** The connections to one cluster. Share one in a process. */
 export class Client extends Closeable {
   private readonly transport: Transport;
+  private readonly backupRenewer: BackupRenewer;
   private readonly settings: ProducerSettings;
   private readonly workers = new Set<Worker>();
   private readonly producers = new Set<Producer>();
@@ -84,6 +86,7 @@ export class Client extends Closeable {
       onClosed: (producer) => this.producers.delete(producer),
     };
     this.transport = new Transport(typeof urls === "string" ? urls.split(",") : urls, token, tls);
+    this.backupRenewer = new BackupRenewer(this.transport);
   }
 
   /** Returns an anonymous producer, which deduplicates its own retries. */
@@ -156,6 +159,7 @@ export class Client extends Closeable {
     }
     const worker = new Worker(this.transport, queue, handler, options, {
       ...this.settings,
+      backupRenewer: this.backupRenewer,
       onClosed: (closedWorker) => this.workers.delete(closedWorker),
     });
     this.workers.add(worker);
@@ -265,6 +269,7 @@ export class Client extends Closeable {
     await Promise.all([...this.workers].map(closeResource));
     await Promise.all([...this.producers].map(closeResource));
     this.aborter.abort();
+    this.backupRenewer.close();
     this.transport.close();
   }
 

@@ -1,9 +1,12 @@
+import type { BackupRenewer } from "./backup-renewer.js";
 import { TillerError, toTillerError } from "./errors.js";
 import type { Delivery } from "./messages.js";
 import { retryRequest } from "./retry.js";
 import { ATTEMPT_TIMEOUT_MS, formatPath, REQUEST_TIMEOUT_MS, type Transport } from "./transport.js";
 
 const RENEWALS_PER_LEASE = 3;
+/** The backup renews a lease whose renewal is late by this fraction of its duration. */
+const BACKUP_DELAY_FRACTION = 1 / 6;
 const MAX_BATCH_COUNT = 1000;
 /**
  * A batch with a lease of an unavailable shard lasts until its timeout. Batches start no more often
@@ -39,24 +42,28 @@ export class LeaseRenewer {
   constructor(
     private readonly transport: Transport,
     private readonly signal: AbortSignal,
-  ) {}
+    private readonly backup: BackupRenewer | null,
+  ) {
+    signal.addEventListener("abort", () => {
+      [...this.timers.keys()].forEach((lease) => this.removeLease(lease));
+    });
+  }
 
   /** An isolated lease is first renewed by `confirmLease`, which makes its attempt count. */
   addLease(delivery: Delivery, requestTime: number): Lease {
     const durationMs = delivery.lease_ms;
-    const lease = {
-      handle: delivery.lease,
-      durationMs,
-      minExpiryTime: -Infinity,
-      pendingRequestCount: 0,
-      isFailing: false,
-      ended: false,
-    };
-    this.timers.set(lease, undefined);
+    const lease = this.createLease(delivery.lease, durationMs);
     if (!delivery.isolated) {
       lease.minExpiryTime = requestTime + durationMs;
       this.scheduleRenewal(lease, performance.now() + durationMs / RENEWALS_PER_LEASE);
     }
+    return lease;
+  }
+
+  /** Renews another thread's lease, for the first time after `delayMs`. */
+  adoptLease(handle: string, durationMs: number, delayMs: number): Lease {
+    const lease = this.createLease(handle, durationMs);
+    this.scheduleRenewal(lease, performance.now() + delayMs);
     return lease;
   }
 
@@ -80,6 +87,22 @@ export class LeaseRenewer {
     clearTimeout(this.timers.get(lease));
     this.timers.delete(lease);
     this.dueLeases.delete(lease);
+    this.backup?.addUpdate([lease.handle, lease.durationMs, null]);
+  }
+
+  private createLease(handle: string, durationMs: number): Lease {
+    const lease = {
+      handle,
+      durationMs,
+      minExpiryTime: -Infinity,
+      pendingRequestCount: 0,
+      isFailing: false,
+      ended: false,
+    };
+    if (!this.signal.aborted) {
+      this.timers.set(lease, undefined);
+    }
+    return lease;
   }
 
   private scheduleRenewal(lease: Lease, renewalTime: number): void {
@@ -89,6 +112,8 @@ export class LeaseRenewer {
         lease,
         startTimer(renewalTime, () => this.markDue(lease)),
       );
+      const delayMs = renewalTime - performance.now() + lease.durationMs * BACKUP_DELAY_FRACTION;
+      this.backup?.addUpdate([lease.handle, lease.durationMs, delayMs]);
     }
   }
 

@@ -1,4 +1,5 @@
 import { isGeneratorObject } from "node:util/types";
+import type { BackupRenewer } from "./backup-renewer.js";
 import type { CommitBatcher } from "./commits.js";
 import {
   formatError,
@@ -15,6 +16,7 @@ import type { Reporter } from "./listeners.js";
 import { decodeMessage, decodeState, type Delivery, encodeContent } from "./messages.js";
 import type { Lease, LeaseRenewer } from "./renewer.js";
 import { retryRequest } from "./retry.js";
+import { acquireTimeSlice } from "./time-slice.js";
 import type { TraceHeaders } from "./tracing.js";
 import {
   createEffects,
@@ -43,6 +45,7 @@ export interface RunOptions {
   traceContext?: () => TraceHeaders;
   transport: Transport;
   renewer: LeaseRenewer;
+  backupRenewer: BackupRenewer;
   batcher: CommitBatcher;
   /** Keeps the commits of an unavailable shard, whose batches are slow, apart from new ones. */
   retryBatcher: CommitBatcher;
@@ -66,16 +69,26 @@ export class Run {
   /** Handles messages until one fails. Returns the mean cost, or null if none succeeded. */
   async callHandlers(stopping: AbortSignal): Promise<number | null> {
     const { queue, handler, reporter, traceContext } = this.options;
-    const startTime = performance.now();
+    let startTime = performance.now();
     let state = decodeState(this.deliveries[0]!);
     let cost = 0;
     let outputCost = 0;
     for (const delivery of this.deliveries) {
-      const mayHaveExpired = performance.now() >= this.lease.minExpiryTime;
-      if (cost >= MAX_COST || (mayHaveExpired && !(await this.confirmLease(stopping)))) {
-        break;
+      let mayContinue = cost < MAX_COST;
+      while (mayContinue) {
+        this.options.backupRenewer.flushUpdates();
+        const now = performance.now();
+        const sliceEnd = acquireTimeSlice();
+        if (sliceEnd) {
+          await sliceEnd;
+          startTime += performance.now() - now;
+        } else if (now >= this.lease.minExpiryTime) {
+          mayContinue = await this.confirmLease(stopping);
+        } else {
+          break;
+        }
       }
-      if (stopping.aborted || this.lease.ended) {
+      if (!mayContinue || stopping.aborted || this.lease.ended) {
         break;
       }
       const effects = createEffects(decodeMessage(queue, delivery), state);

@@ -52,6 +52,8 @@ interface Broker {
   agent: http.Agent;
 }
 
+export type TransportArguments = ConstructorParameters<typeof Transport>;
+
 export function formatPath(...segments: string[]): string {
   for (const segment of segments) {
     if (typeof segment === "string") {
@@ -74,7 +76,12 @@ export class Transport {
   private readonly headers: Record<string, string> = { "content-type": "application/json" };
   private brokerIndex = 0;
 
-  constructor(urls: readonly string[], token?: string, tls?: SecureContextOptions) {
+  constructor(
+    private readonly urls: readonly string[],
+    private readonly token?: string,
+    private readonly tls?: SecureContextOptions,
+    clusterId?: string,
+  ) {
     if (urls.length === 0) {
       throw new TypeError("urls must name at least one broker");
     }
@@ -86,6 +93,14 @@ export class Transport {
       this.headers.authorization = `Bearer ${token.trim()}`;
       http.validateHeaderValue("token", this.headers.authorization);
     }
+    if (clusterId) {
+      this.headers[CLUSTER_HEADER] = clusterId;
+    }
+  }
+
+  /** Returns what another thread needs for a transport to the same cluster. */
+  getArguments(): TransportArguments {
+    return [this.urls, this.token, this.tls, this.headers[CLUSTER_HEADER]];
   }
 
   get brokerCount(): number {

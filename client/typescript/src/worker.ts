@@ -1,3 +1,4 @@
+import type { BackupRenewer } from "./backup-renewer.js";
 import { Closeable } from "./closeable.js";
 import { CommitBatcher } from "./commits.js";
 import { Condition, MAX_TIMEOUT_MS } from "./condition.js";
@@ -35,6 +36,7 @@ export interface WorkerOptions extends Listeners {
 interface WorkerSettings {
   sendTimeoutMs: number;
   traceContext?: () => TraceHeaders;
+  backupRenewer: BackupRenewer;
   onClosed(worker: Worker): void;
 }
 
@@ -71,7 +73,7 @@ export class Worker extends Closeable {
     if (options.leaseMs !== undefined) {
       this.leaseMs = checkRange("leaseMs", options.leaseMs, 100, 12 * 3_600_000);
     }
-    this.renewer = new LeaseRenewer(transport, this.aborter.signal);
+    this.renewer = new LeaseRenewer(transport, this.aborter.signal, settings.backupRenewer);
     this.runOptions = {
       queue,
       handler,
@@ -80,6 +82,7 @@ export class Worker extends Closeable {
       traceContext: settings.traceContext,
       transport,
       renewer: this.renewer,
+      backupRenewer: settings.backupRenewer,
       batcher: new CommitBatcher(transport),
       retryBatcher: new CommitBatcher(transport),
       aborted: this.aborter.signal,

@@ -2,6 +2,7 @@
 
 import { deepEqual, equal, ok, throws } from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect, promisify } from "node:util";
@@ -300,3 +301,60 @@ test("a release is not retried after its lease has ended", async (context) => {
   await client.close(60_000);
   ok(performance.now() - startTime < 30_000);
 });
+
+test("commits and renewals leave between synchronous handlers", async (context) => {
+  const { client, broker } = await startMocks(context);
+  const keys = Array.from({ length: 24 }, (_, index) => `key-${index}`);
+  broker.deliverKeys(keys, { lease_ms: 1500 });
+  const lastKey = keys.at(-1);
+  let countsAtLastCall;
+  const handler = (message) => {
+    if (message.key === lastKey) {
+      countsAtLastCall = {
+        commits: broker.listRequests("commits").length,
+        renewals: broker.listRequests("renewals", keys.at(-2)).length,
+      };
+    }
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
+  };
+  client.startWorker("queue", handler, { concurrency: keys.length });
+
+  await waitUntil(() => broker.listRequests("commits", lastKey)[0]);
+  ok(countsAtLastCall.commits > 0, inspect(countsAtLastCall));
+  ok(countsAtLastCall.renewals > 0, inspect(countsAtLastCall));
+});
+
+for (const [name, prefix] of [
+  ["during a synchronous handler", ""],
+  [
+    "while a handler blocks after an await",
+    "await new Promise((resolve) => setTimeout(resolve, 400));",
+  ],
+]) {
+  test(`a lease is renewed ${name}`, async (context) => {
+    const { broker } = await startMocks(context);
+    broker.deliverKeys(["key"], { lease_ms: 600 });
+    // The mock shares this event loop, so the worker runs in a child process, until its input ends.
+    const program = `
+      import { readFileSync, writeSync } from "node:fs";
+      import { Client } from "tiller-client";
+      const client = new Client("${broker.url}");
+      client.startWorker("queue", async () => {
+        ${prefix}
+        writeSync(1, "blocking");
+        readFileSync(0);
+        void client.close();
+      });`;
+    const child = execFile(process.execPath, ["--input-type=module", "--eval", program]);
+    context.after(() => child.kill());
+    const exit = once(child, "exit");
+    await once(child.stdout, "data");
+    const earlierCount = broker.listRequests("renewals").length;
+
+    await waitUntil(() => broker.listRequests("renewals", "key").length >= earlierCount + 4);
+
+    child.stdin.end();
+    deepEqual(await exit, [0, null]);
+    equal(broker.listRequests("commits", "key").length, 1);
+  });
+}

@@ -1,0 +1,31 @@
+# Synchronous handlers in Node.js blocked commits and renewals
+
+## Symptom
+
+With a concurrency of 64 and synchronous handlers of 1 s, a worker committed 0 of 197 calls in 200 s.
+
+## Cause
+
+All handlers of a receive started in one iteration of the event loop, so no request left until their leases had expired.
+
+## Fix
+
+Handlers start only in the first 10 ms of a time slice, which all workers of the thread share. After the slice, the loop is left to I/O for 5% of
+its duration, at most 200 ms. One `setImmediate` between handlers would not do: a renewal takes two timers, a connection, a write and a read, each
+in an iteration of its own. The wait is left out of the cost that sizes runs.
+
+That leaves one call that outlasts its lease, and many that block after the same `await`. So each client also starts a thread with its first lease,
+which runs a second `LeaseRenewer` with connections of its own. The main thread tells it of each renewal that it schedules, and the thread takes
+over when one is late by a sixth of the lease.
+
+| Rejected option | Reason |
+|---|---|
+| Renew only from the thread | A bundler drops the thread's entry file, and such a program would then renew nothing. Now it gets a warning, and keeps the time slices. |
+| The thread without time slices | The 64 commits of the example would wait 64 s, and so would a signal. |
+
+A handler that never returns now keeps its lease, as in the other clients. Python's renewer is a thread, which needs the interpreter lock: an extension
+that holds that lock for a whole lease still loses it.
+
+## Test
+
+In `worker.test.js`, "commits and renewals leave between synchronous handlers" fails without the time slices, and both "a lease is renewed" tests fail without the thread.
