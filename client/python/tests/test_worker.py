@@ -1,5 +1,6 @@
 """Workers against a mock broker. ConformanceTest.java has the tests with a cluster."""
 
+import asyncio
 import logging
 import threading
 import time
@@ -44,6 +45,42 @@ class WorkerTest(unittest.TestCase):
             request.action.startswith(action_prefix) and lease in f"{request.path} {request.body}"
             for request in self.broker.requests
         )
+
+    async def start_asyncio_job(self) -> None:
+        """Returns while a handler waits for a coroutine, as in the manual."""
+        loop = asyncio.get_running_loop()
+        started = asyncio.Event()
+
+        async def run_job() -> None:
+            started.set()
+            await asyncio.sleep(0.2)
+
+        self.client.start_worker(
+            "queue", lambda *_: asyncio.run_coroutine_threadsafe(run_job(), loop).result()
+        )
+        self.broker.deliver_keys("key")
+        await started.wait()
+
+    def test_close_in_a_coroutine_lets_handlers_use_the_loop(self) -> None:
+        async def close_during_job() -> None:
+            await self.start_asyncio_job()
+            # The outer iteration of the loop still expects these callbacks after the close.
+            other_tasks = asyncio.gather(*(asyncio.sleep(0) for _ in range(10)))
+            await asyncio.sleep(0)
+            with self.client:
+                pass
+            self.assertEqual(len(self.broker.list_commits()), 1)
+            await other_tasks
+
+        asyncio.run(close_during_job())
+
+    def test_async_with_lets_handlers_use_the_loop(self) -> None:
+        async def close_during_job() -> None:
+            async with self.client:
+                await self.start_asyncio_job()
+            self.assertEqual(len(self.broker.list_commits()), 1)
+
+        asyncio.run(close_during_job())
 
     def test_commit_is_retried_after_refusals_of_a_proxy(self) -> None:
         statuses = [400, 401, 403]

@@ -1,5 +1,6 @@
 """The two-phase shutdown of clients, producers and workers."""
 
+import asyncio
 import time
 from abc import ABC, abstractmethod
 from typing import Self
@@ -17,6 +18,12 @@ class Closeable(ABC):
 
     def __exit__(self, *exception_info: object) -> None:
         self.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await asyncio.to_thread(self.close)
 
     @abstractmethod
     def _start_closing(self) -> None:

@@ -11,6 +11,7 @@ from queue import Empty, SimpleQueue
 
 from ._closeable import Closeable
 from ._commits import CommitBatcher
+from ._event_loop import join_thread
 from ._messages import JsonObject, encode_json
 from ._next_receive import NextReceive, Received
 from ._renewer import LeaseRenewer
@@ -230,6 +231,6 @@ class Worker(Closeable):
     def _finish_closing(self, deadline: float) -> None:
         if self._transport.is_inherited():
             return
-        self._thread.join(deadline - time.monotonic())
+        join_thread(self._thread, deadline)
         self._aborted.set()
         self._renewer.close()
