@@ -8,4 +8,4 @@
 
 **Cost.** A clone whose peers are all down counts as up.
 
-**Test.** `AddressCheckTest.refusalsOfAPeerThatHasStoppedDoNotKeepABrokerDown`. The empty peer has no test.
+**Test.** `AddressCheckTest.refusalsOfPeersThatNoLongerAnswerDoNotKeepABrokerDown`. The empty peer has no test.

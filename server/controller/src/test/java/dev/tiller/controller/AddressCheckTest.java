@@ -3,6 +3,7 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.protocol.wire.FailureCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,30 @@ class AddressCheckTest {
 
     assertThat(cluster.getStatus().getBrokers(3).getUp()).isTrue();
     assertThat(cluster.getStatus().getBrokers(3).getFault()).isEmpty();
+  }
+
+  @Test
+  void refusalsOfPeersThatNoLongerAnswerDoNotKeepABrokerDown() {
+    FakeBroker broker = cluster.getBroker(4);
+    cluster.brokers.stream()
+        .filter(peer -> peer != broker)
+        .forEach(peer -> peer.resolvedAddresses.put(broker.address, "other:7400"));
+    broker.killProcess();
+    broker.startProcess();
+    cluster.loop.advanceMs(20_000);
+    assertThat(cluster.getStatus().getBrokers(3).getUp()).isFalse();
+
+    cluster.interceptor =
+        call -> {
+          boolean isAddressCheck = BootstrapTest.parseInternalRequest(call).getGetIncarnation().getForward();
+          if (isAddressCheck) {
+            call.fail(FailureCode.UNAVAILABLE, "the peer is unreachable");
+          }
+          return isAddressCheck;
+        };
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(cluster.getStatus().getBrokers(3).getUp()).as("up without a peer").isTrue();
   }
 
   @Test

@@ -424,7 +424,7 @@ class BootstrapTest {
     return orders.subList(deliveredCount, orders.size());
   }
 
-  private static InternalRequest parseInternalRequest(Call call) {
+  static InternalRequest parseInternalRequest(Call call) {
     ByteString internal = call.getRequest().getAgent().getInternal();
     return RequestChecks.parseInternalRequest(TestPrincipal.BROKER, internal);
   }
