@@ -48,4 +48,5 @@ find out why.
 
 ## Not measured
 
-G1 stays the default, because a full collection by ParallelGC can outlast an election timeout.
+G1 stays the default, because a full collection by ParallelGC can outlast an election timeout. With one CPU or under 2 GB, the JVM would select the
+serial collector, which has the same fault. `-XX:+AlwaysActAsServerClassMachine` prevents that, and unlike `-XX:+UseG1GC` lets a user name another collector.

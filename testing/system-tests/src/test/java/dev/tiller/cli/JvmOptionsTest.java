@@ -29,4 +29,19 @@ class JvmOptionsTest {
     assertThat(outputFile).content().startsWith("tiller ").hasLineCount(1);
     assertThat(errorFile).content().contains("MaxNewSize");
   }
+
+  @Test
+  void oneCpuSelectsG1() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "@../../cli/src/main/distribution/conf/jvm.options",
+                "-XX:ActiveProcessorCount=1",
+                "-XX:+PrintCommandLineFlags",
+                "-version")
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(process.inputReader().lines()).anyMatch(line -> line.contains("-XX:+UseG1GC"));
+  }
 }
