@@ -69,10 +69,13 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 1800
+            terminationGracePeriodSeconds: 30
           livenessProbe:
             httpGet: {path: /healthz, port: web, scheme: {{ $scheme }}}
             timeoutSeconds: 10
             failureThreshold: 12
+            # A hung broker never answers the stop hook.
+            terminationGracePeriodSeconds: 30
           readinessProbe:
             httpGet: {path: /readyz, port: web, scheme: {{ $scheme }}}
             periodSeconds: 2
@@ -86,7 +89,8 @@ spec:
                   - sh
                   - -c
                   - >-
-                    until curl --silent --write-out ' status=%{http_code}' --max-time 10{{ if $secured }} --cacert /etc/tiller/security/ca.pem{{ end }}
+                    until [ -e /tmp/stop-now ] ||
+                    curl --silent --write-out ' status=%{http_code}' --max-time 10{{ if $secured }} --cacert /etc/tiller/security/ca.pem{{ end }}
                     "{{ lower $scheme }}://$BROKER_HOST:7401/safe-to-stop" |
                     grep -qE 'status=200$|the cluster has one replica per shard'; do sleep 1; done
           {{- end }}
