@@ -9,6 +9,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down. Restart no other broker until `tiller cluster status` is healthy."
 
+      # Service discovery may remove the target of a dead broker, which then has no `up` series.
+      - alert: TillerBrokerMissing
+        expr: absent(up{job="tiller"}) or count(up{job="tiller"}) < max_over_time(count(up{job="tiller"})[1h:1m])
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Fewer brokers are scraped than in the last hour. Unless one was removed, see `tiller cluster status`."
+
+      - alert: TillerCertificateExpiring
+        expr: tiller_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `tiller security renew`."
+
       - alert: TillerShardWithoutLeader
         expr: tiller_replication_replicas_leaderless > 0
         for: 30s

@@ -8,6 +8,7 @@ import dev.tiller.broker.warmup.LeaderWarmup;
 import dev.tiller.gateway.BrokerProbes;
 import dev.tiller.gateway.Gateway;
 import dev.tiller.sqs.SqsApi;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.HashMap;
@@ -141,6 +142,7 @@ final class RunCommand implements Callable<Integer> {
               }
             });
     server.monitorLogOutput(() -> BackgroundAppender.getOutputDelayMs(logging));
+    monitorCertificate(configuration.reloader(), registry);
     Gateway gateway =
         new Gateway(
             configuration.gateway(),
@@ -167,6 +169,21 @@ final class RunCommand implements Callable<Integer> {
         configuration.broker().identity().listenAddress(),
         configuration.gateway().listenAddress());
     server.awaitRemoval();
+  }
+
+  private static void monitorCertificate(
+      @Nullable CertificateReloader reloader, PrometheusMeterRegistry registry) {
+    Gauge.builder(
+            "tiller.certificate.remaining.seconds",
+            () ->
+                reloader == null
+                    ? Double.POSITIVE_INFINITY
+                    : reloader.getRemainingValidity().toSeconds())
+        .description("The time until the served certificate expires; infinite without TLS")
+        .register(registry);
+    if (reloader != null) {
+      reloader.startReloading();
+    }
   }
 
   /** Returns the names of the options and settings that a file or the environment can set. */

@@ -14,7 +14,6 @@ import dev.tiller.transport.netty.TlsContexts;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +22,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The validated configuration of {@code tiller broker run}. */
-record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration gateway) {
+record RunConfiguration(
+    BrokerServer.Configuration broker,
+    GatewayConfiguration gateway,
+    @Nullable CertificateReloader reloader) {
   static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
 
   private static final int MIN_CREDENTIAL_LENGTH = 32;
@@ -50,24 +52,19 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
           "listen and http-listen must differ, but both are " + httpListenAddress);
     }
     checkAdvertisedAddress(identity.advertisedAddress());
-    TlsContexts tls =
-        security == null
-            ? TlsContexts.DISABLED
-            : TlsContexts.forBroker(
-                security.getCaFile(), security.getCertificateFile(), security.getKeyFile());
+    TlsContexts tls = TlsContexts.DISABLED;
+    GatewayConfiguration.Tls gatewayTls = null;
+    CertificateReloader reloader = null;
     if (security != null) {
-      TlsSelfTest.checkValidityPeriod(security.getCertificateFile(), Instant.now());
-      TlsSelfTest.checkHandshake(tls, identity.advertisedAddress());
+      reloader = new CertificateReloader(security, identity.advertisedAddress());
+      tls = reloader.createContexts();
+      gatewayTls = new GatewayConfiguration.Tls(security.getCaFile(), reloader.getCertificate());
     }
-    GatewayConfiguration.TlsFiles tlsFiles =
-        security == null
-            ? null
-            : new GatewayConfiguration.TlsFiles(
-                security.getCaFile(), security.getCertificateFile(), security.getKeyFile());
     return new RunConfiguration(
         new BrokerServer.Configuration(
             Path.of(dataDirectory), identity, parseSettings(values), tls),
-        new GatewayConfiguration(httpListenAddress, identity.advertisedAddress(), tlsFiles));
+        new GatewayConfiguration(httpListenAddress, identity.advertisedAddress(), gatewayTls),
+        reloader);
   }
 
   private static BrokerIdentity parseIdentity(

@@ -3,13 +3,13 @@ package dev.tiller.cli.broker;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.transport.Addresses;
+import dev.tiller.transport.netty.PemFiles;
 import dev.tiller.transport.netty.TlsContexts;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -27,7 +27,7 @@ final class TlsSelfTest {
 
   /** Precedes the handshake, whose error names neither the clock nor the validity period. */
   static void checkValidityPeriod(Path certificateFile, Instant now) {
-    try (InputStream input = Files.newInputStream(certificateFile)) {
+    try (InputStream input = PemFiles.openFile(certificateFile)) {
       X509Certificate certificate =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
       Instant start = certificate.getNotBefore().toInstant();

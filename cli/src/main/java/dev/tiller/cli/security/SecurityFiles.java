@@ -3,8 +3,11 @@ package dev.tiller.cli.security;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.tiller.broker.security.ClusterCredential;
+import dev.tiller.transport.netty.PemFiles;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -119,7 +122,8 @@ public record SecurityFiles(Path directory) {
 
   private static <T> T readPem(Path file, Class<T> type) throws IOException {
     if (Files.isReadable(file)) {
-      try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+      try (PEMParser parser =
+          new PEMParser(new InputStreamReader(PemFiles.openFile(file), StandardCharsets.UTF_8))) {
         Object object = parser.readObject();
         if (type.isInstance(object)) {
           return type.cast(object);

@@ -81,7 +81,8 @@ class AddressCheckTest {
 
     cluster.interceptor =
         call -> {
-          boolean isAddressCheck = BootstrapTest.parseInternalRequest(call).getGetIncarnation().getForward();
+          boolean isAddressCheck =
+              BootstrapTest.parseInternalRequest(call).getGetIncarnation().getForward();
           if (isAddressCheck) {
             call.fail(FailureCode.UNAVAILABLE, "the peer is unreachable");
           }

@@ -90,7 +90,7 @@ public final class Gateway implements AutoCloseable {
       Consumer<ApiRouter> extension) {
     outputPool = heap.createDirectPool("http_output", LIMITS.outputBytes() / 2);
     requestPool = heap.createPool("http_requests", LIMITS.httpRequestBytes());
-    GatewayConfiguration.TlsFiles tls = configuration.tls();
+    GatewayConfiguration.Tls tls = configuration.tls();
     InetSocketAddress address = Addresses.resolve(configuration.listenAddress());
     clients =
         new ClientCache(
@@ -221,11 +221,9 @@ public final class Gateway implements AutoCloseable {
             .setUseSemicolonAsQueryParamDelimiter(false)
             .setHttp2ClearTextEnabled(false)
             .setIdleTimeout(IDLE_TIMEOUT_S);
-    GatewayConfiguration.TlsFiles tls = configuration.tls();
+    GatewayConfiguration.Tls tls = configuration.tls();
     if (tls != null) {
-      options
-          .setSsl(true)
-          .setKeyCertOptions(KeyCertOptions.wrap(PemKeyManagers.loadKeyManagers(tls)));
+      options.setSsl(true).setKeyCertOptions(KeyCertOptions.wrap(tls.certificate()));
     }
     return options;
   }

@@ -1,5 +1,6 @@
 package dev.tiller.gateway;
 
+import dev.tiller.transport.netty.ServerCertificate;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls null on a cluster without security; otherwise requests need HTTPS and a token
  */
-public record GatewayConfiguration(
-    String listenAddress, String brokerAddress, @Nullable TlsFiles tls) {
-  /** PEM files: the authority that the gateway trusts, and the certificate that it serves. */
-  public record TlsFiles(Path caFile, Path certificateFile, Path keyFile) {}
+public record GatewayConfiguration(String listenAddress, String brokerAddress, @Nullable Tls tls) {
+  /** The PEM file of the authority that the gateway trusts, and the certificate that it serves. */
+  public record Tls(Path caFile, ServerCertificate certificate) {}
 }

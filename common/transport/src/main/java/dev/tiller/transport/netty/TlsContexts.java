@@ -2,6 +2,7 @@ package dev.tiller.transport.netty;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.InputStream;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +26,20 @@ public record TlsContexts(@Nullable SslContext client, @Nullable SslContext serv
     SslContextBuilder builder =
         SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
     if (caFile != null) {
-      builder.trustManager(caFile.toFile());
+      InputStream certificates = PemFiles.openFile(caFile);
+      try {
+        builder.trustManager(certificates);
+      } catch (IllegalArgumentException exception) {
+        throw new IllegalArgumentException(
+            caFile + " does not contain valid certificates", exception);
+      }
     }
     return new TlsContexts(buildContext(builder), null);
   }
 
-  /** Like {@link #forClient}, and serves a PEM certificate chain with its PKCS#8 key. */
-  public static TlsContexts forBroker(@Nullable Path caFile, Path certificateFile, Path keyFile) {
-    return new TlsContexts(
-        forClient(caFile).client(),
-        buildContext(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())));
+  /** Returns contexts with the same client that serve {@code certificate}. */
+  public TlsContexts withServer(ServerCertificate certificate) {
+    return new TlsContexts(client, buildContext(SslContextBuilder.forServer(certificate)));
   }
 
   private static SslContext buildContext(SslContextBuilder builder) {

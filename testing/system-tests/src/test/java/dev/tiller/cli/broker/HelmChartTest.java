@@ -31,7 +31,8 @@ class HelmChartTest {
             .substring(template.indexOf("until ["), template.indexOf("; done") + "; done".length())
             .replaceAll("\\{\\{.*?}}|\n", " ")
             .replace("/tmp/stop-now", markerFile.toString());
-    Process hook = new ProcessBuilder("sh", "-c", "curl() { echo status=503; }; " + command).start();
+    Process hook =
+        new ProcessBuilder("sh", "-c", "curl() { echo status=503; }; " + command).start();
     try {
       assertThat(hook.waitFor(300, TimeUnit.MILLISECONDS)).isFalse();
       Files.createFile(markerFile);

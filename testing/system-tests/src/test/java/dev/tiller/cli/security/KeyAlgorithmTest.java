@@ -6,6 +6,7 @@ import dev.tiller.gateway.BrokerProbes;
 import dev.tiller.gateway.Gateway;
 import dev.tiller.gateway.GatewayConfiguration;
 import dev.tiller.transport.ClientHeap;
+import dev.tiller.transport.netty.ServerCertificate;
 import dev.tiller.verifier.cluster.Ports;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
@@ -39,11 +40,12 @@ class KeyAlgorithmTest {
         authority
             .issueCertificate(keys.getPublic(), List.of("127.0.0.1"), Duration.ofDays(1))
             .getEncoded();
-    GatewayConfiguration.TlsFiles files =
-        new GatewayConfiguration.TlsFiles(
+    GatewayConfiguration.Tls files =
+        new GatewayConfiguration.Tls(
             writePem("CERTIFICATE", authority.certificate().getEncoded()),
-            writePem("CERTIFICATE", certificate),
-            writePem("PRIVATE KEY", keys.getPrivate().getEncoded()));
+            new ServerCertificate(
+                writePem("CERTIFICATE", certificate),
+                writePem("PRIVATE KEY", keys.getPrivate().getEncoded())));
     int port = Ports.reserveFreePair();
     HttpClientOptions options =
         new HttpClientOptions()
