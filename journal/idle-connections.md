@@ -39,3 +39,8 @@ counts as three packets, with its response and an ACK.
 - A broker at its connection limit may evict a dormant connection.
 
 With both thresholds removed, so that every silent connection became dormant at once, 200 seeds of the simulator passed.
+
+## Replaced by announcements
+
+With one delivery per worker every 10 s, connections rarely became dormant: 2,000 clients on ten brokers exchanged 10.6 packets a second each. [Announced leader changes](failover.md)
+replaced the watches of followers, and need no idle period first. A connection still sends one ping per eight frames of deliveries, so the failure of a busy link is found as before.

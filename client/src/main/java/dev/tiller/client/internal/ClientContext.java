@@ -8,7 +8,6 @@ import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
-import dev.tiller.protocol.routing.LeaderWatches;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.waits.WaitLog;
@@ -36,7 +35,7 @@ public final class ClientContext {
   private final WaitLog waitLog = new WaitLog();
   private final WaitSampler waits;
   private final ShardRouter router;
-  private final LeaderWatches leaderWatches;
+
   private final QueueDirectory queues;
   private final FeatureLevelCache featureLevels;
   private final Map<Integer, SendWindow> sendWindowsByShard = new HashMap<>();
@@ -58,12 +57,7 @@ public final class ClientContext {
             environment.loop(), environment.network(), new ClusterPin(hello), settings.router());
     waits = new WaitSampler(environment.loop(), waitLog);
     router = new ShardRouter(pool, settings.bootstrapAddresses(), waits);
-    leaderWatches =
-        new LeaderWatches(
-            pool,
-            router.getTable(),
-            settings.tuning().minWatchBrokers(),
-            settings.tuning().minIdlePings());
+    router.enableWatches();
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     featureLevels = new FeatureLevelCache(router);
     renewalTimers = new BatchedTimers(environment.loop());
@@ -131,10 +125,6 @@ public final class ClientContext {
 
   public ShardRouter getRouter() {
     return router;
-  }
-
-  public LeaderWatches getLeaderWatches() {
-    return leaderWatches;
   }
 
   public FeatureLevelCache getFeatureLevels() {

@@ -35,9 +35,8 @@ public record ClientSettings(
    * @param errorRetryMs the delay before a worker repeats a refused lookup or subscription
    * @param receiveLingerMs how long a receive waits for a reported backlog, or for slow shards once
    *     it has a message
-   * @param minWatchBrokers the cluster size from which leader watches replace an idle worker's
+   * @param minWatchBrokers the cluster size from which leader changes replace an idle worker's
    *     pings. A smaller cluster can afford the pings, which detect a failed link sooner.
-   * @param minIdlePings the pings without a delivery that precede a watch; 16 take about 10 s
    */
   public record Tuning(
       int maxBatchBytes,
@@ -48,10 +47,9 @@ public record ClientSettings(
       int recallDelayMs,
       int errorRetryMs,
       int receiveLingerMs,
-      int minWatchBrokers,
-      int minIdlePings) {
+      int minWatchBrokers) {
     public static final Tuning DEFAULT =
-        new Tuning(128 << 10, 64, 8 << 20, 4 << 20, 20, 20, 1000, 200, 10, 16);
+        new Tuning(128 << 10, 64, 8 << 20, 4 << 20, 20, 20, 1000, 200, 10);
   }
 
   /** Returns a copy with another token. */

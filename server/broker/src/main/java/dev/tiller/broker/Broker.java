@@ -2,9 +2,11 @@ package dev.tiller.broker;
 
 import dev.tiller.broker.connection.AcceptedConnection;
 import dev.tiller.broker.connection.ClientResources;
+import dev.tiller.broker.connection.PeerFailureDetector;
 import dev.tiller.broker.connection.Relays;
 import dev.tiller.broker.connection.ReplicationLinks;
 import dev.tiller.broker.request.HostedService;
+import dev.tiller.broker.request.LeaderChangeLog;
 import dev.tiller.broker.request.RequestDispatcher;
 import dev.tiller.broker.request.RequestForwarder;
 import dev.tiller.controller.agent.AgentConfiguration;
@@ -64,12 +66,22 @@ public final class Broker {
   private final ReplicaHost host;
   private final ControlAgent agent;
   private final ClientHeap clientHeap;
+  private final LeaderChangeLog leaderChanges;
+  private final BrokerWatches watches;
   private final Map<EventLoop, QueueDependencies> queueDependencies = new LinkedHashMap<>();
 
   private Broker(BrokerIdentity identity, BrokerSettings settings, BrokerEnvironment environment) {
     this.identity = identity;
     this.settings = settings;
     this.environment = environment;
+    EventLoop controlLoop = environment.controlLoop();
+    leaderChanges = new LeaderChangeLog(controlLoop::getMonotonicMs);
+    watches =
+        new BrokerWatches(
+            controlLoop,
+            new ConnectionPool(
+                controlLoop, environment.network(), this::createHello, settings.router()),
+            leaderChanges::addChange);
     host =
         ReplicaHost.open(
             new HostEnvironment(
@@ -87,6 +99,7 @@ public final class Broker {
                     environment.network(),
                     new PeerDirectory(),
                     peerId -> getReplicaHost().onSlowTransfer(peerId)),
+                leaderChanges::addChange,
                 records -> SavedMemberships.checkStartAllowed(records, identity.clusterId())));
     agent =
         new ControlAgent(
@@ -195,6 +208,8 @@ public final class Broker {
             this::onBrokerCall,
             new RequestForwarder(
                 loop -> getDependencies(loop).router().getGrid(), environment.meterRegistry()),
+            leaderChanges,
+            agent.getCatalog(),
             settings,
             resources,
             environment.meterRegistry());
@@ -204,9 +219,22 @@ public final class Broker {
             agent::findBrokerAddress,
             settings.router().connectTimeoutMs(),
             environment.meterRegistry());
+    PeerFailureDetector failureDetector =
+        new PeerFailureDetector(
+            loops,
+            settings.replication().tickMs(),
+            settings.replication().raft().electionTicks(),
+            host::onPeerSuspected);
+    failureDetector.startChecks();
     HelloHandler helloHandler =
         new HelloHandler(
-            identity.advertisedAddress(), identity.credential(), agent, host, dispatcher, relays);
+            identity.advertisedAddress(),
+            identity.credential(),
+            agent,
+            host,
+            failureDetector,
+            dispatcher,
+            relays);
     environment
         .network()
         .listen(
@@ -217,6 +245,7 @@ public final class Broker {
         .meterRegistry()
         .gauge("tiller.backup.age.seconds", agent, ControlAgent::getBackupAgeSeconds);
     agent.start();
+    environment.controlLoop().execute(watches::maintainWatches);
     WaitSampler controlWaits = new WaitSampler(environment.controlLoop(), host.getWaitLog());
     environment.controlLoop().execute(() -> controlWaits.startSampling(Wait.Stage.CONTROL_LOOP));
   }
@@ -224,6 +253,7 @@ public final class Broker {
   private QueueDependencies createQueueDependencies(
       EventLoop loop, ConnectionPool pool, QueueMetrics metrics, QueueMemory memory) {
     ShardRouter router = new ShardRouter(pool, List.of(identity.advertisedAddress()));
+    leaderChanges.addListener(loop, router::applyLeaderChange);
     return new QueueDependencies(
         agent.getCatalog(),
         router,
@@ -321,6 +351,7 @@ public final class Broker {
           .forEach(peer -> environment.network().prefetchAddress(peer.getAddress()));
       queueDependencies.forEach(
           (loop, dependencies) -> loop.execute(() -> applyRouting(dependencies.router(), routing)));
+      watches.applyRouting(routing, agent.getBrokerId());
     }
 
     private void applyRouting(ShardRouter router, Routing routing) {

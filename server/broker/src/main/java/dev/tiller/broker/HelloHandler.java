@@ -1,6 +1,7 @@
 package dev.tiller.broker;
 
 import dev.tiller.broker.connection.AcceptedConnection;
+import dev.tiller.broker.connection.PeerFailureDetector;
 import dev.tiller.broker.connection.Relays;
 import dev.tiller.broker.connection.ReplicationReceiver;
 import dev.tiller.broker.request.RequestDispatcher;
@@ -26,6 +27,7 @@ record HelloHandler(
     ClusterCredential credential,
     ControlAgent agent,
     ReplicaHost host,
+    PeerFailureDetector failureDetector,
     RequestDispatcher dispatcher,
     Relays relays) {
   /** Any entry that a peer's WAL can hold must fit, together with the rest of its frame. */
@@ -78,7 +80,8 @@ record HelloHandler(
     connection.completeHandshake(
         agent.getClusterId(),
         advertisedAddress,
-        new ReplicationReceiver(connection.getConnection(), hello.getSourceBrokerId(), host),
+        new ReplicationReceiver(
+            connection.getConnection(), hello.getSourceBrokerId(), host, failureDetector),
         MAX_REPLICATION_FRAME_BYTES);
     connection.getConnection().moveToLoop(host.getReceivingLoop(hello.getSourceLoopIndex()));
   }

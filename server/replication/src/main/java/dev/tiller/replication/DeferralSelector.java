@@ -16,9 +16,11 @@ import java.util.stream.IntStream;
 final class DeferralSelector {
   private final RaftNode node;
   private final int brokerId;
+  private final int direction;
   private final Map<Integer, VoterLag> lagsByVoter = new HashMap<>();
 
-  DeferralSelector(RaftNode node, int brokerId) {
+  DeferralSelector(RaftNode node, int brokerId, int shardId) {
+    direction = shardId % 2 == 0 ? -1 : 1;
     this.node = node;
     this.brokerId = brokerId;
   }
@@ -55,13 +57,15 @@ final class DeferralSelector {
   }
 
   /**
-   * Takes the followers with the highest recent lag, and otherwise those that precede the leader,
-   * so that even leadership gives even disk load.
+   * Takes the followers with the highest recent lag, and otherwise the leader's neighbours on the
+   * side that the shard ID selects. A deferred voter cannot succeed the leader, so one side for all
+   * shards would give all leaderships of a failed broker to one peer.
    */
   private List<Integer> listSlowestMinority(List<Integer> voterIds) {
     int leaderIndex = voterIds.indexOf(brokerId);
     return IntStream.range(1, voterIds.size())
-        .mapToObj(distance -> voterIds.get(Math.floorMod(leaderIndex - distance, voterIds.size())))
+        .map(distance -> Math.floorMod(leaderIndex - direction * distance, voterIds.size()))
+        .mapToObj(voterIds::get)
         .sorted(Comparator.comparingInt(voterId -> -getLag(voterId).getPeakLagTicks()))
         .limit((voterIds.size() - 1) / 2)
         .sorted()

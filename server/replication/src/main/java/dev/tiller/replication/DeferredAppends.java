@@ -45,7 +45,7 @@ final class DeferredAppends {
     node = replica.node;
     host = replica.shard.loop.host;
     eventLoop = replica.shard.loop.eventLoop;
-    selector = new DeferralSelector(node, replica.shard.loop.getBrokerId());
+    selector = new DeferralSelector(node, replica.shard.loop.getBrokerId(), replica.shard.shardId);
   }
 
   /** Sends {@code message} now or later, in order with the receiver's other requests. */

@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.LeaderChange;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
@@ -22,6 +23,7 @@ import java.util.random.RandomGenerator;
  * @param random must not repeat its output after a restart
  * @param fatalErrorHandler halts the broker after a storage failure; called on any thread
  * @param serviceFactory creates the service of a shard that this broker has begun to lead
+ * @param leaderChangeListener learns, on a shard's loop, that this broker has deposed its leader
  * @param localRecordValidator receives the stored local records before any file changes, and throws
  *     to prevent the start
  */
@@ -36,4 +38,5 @@ public record HostEnvironment(
     Consumer<Throwable> fatalErrorHandler,
     Function<ShardContext, ShardService> serviceFactory,
     PeerLink peerLink,
+    Consumer<LeaderChange> leaderChangeListener,
     Consumer<Map<String, ByteString>> localRecordValidator) {}

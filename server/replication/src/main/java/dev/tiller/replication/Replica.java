@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.ProcessClaim;
@@ -60,6 +61,7 @@ final class Replica {
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;
+  private final LeaderTracker leaderTracker;
   private final ReplicaLoop loop;
   private final HostContext host;
   private final EntryPositions positions;
@@ -91,6 +93,9 @@ final class Replica {
     snapshotSenders = new SnapshotSenders(this);
     splitDriver = new SplitDriver(this);
     deferredAppends = new DeferredAppends(this);
+    leaderTracker =
+        new LeaderTracker(
+            node, shard.shardId, loop.eventLoop, host.environment.leaderChangeListener());
     catchUpLimiter = new CatchUpLimiter(node, host.disk, host.settings);
     int electionTicks = host.settings.raft().electionTicks();
     followerRepairs =
@@ -201,6 +206,9 @@ final class Replica {
     }
     node.onMessage(message);
     advance();
+    if (message.body() instanceof RaftMessage.TimeoutNow) {
+      leaderTracker.onLeadershipOffered();
+    }
     if (message.body() instanceof AppendRequest request && !message.hasEntries()) {
       reportNewerCommit(message.senderId(), request.commitIndex());
     }
@@ -240,6 +248,23 @@ final class Replica {
 
   void onSlowTransfer(int brokerId) {
     node.onSlowTransfer(brokerId);
+  }
+
+  void onPeerSuspected(int brokerId) {
+    if (node.getLeaderId() == brokerId) {
+      // The election may be too short for ElectionProbe's samples.
+      long silenceMs = node.getLeaderSilenceTicks() * host.settings.tickMs();
+      loop.waits.recordWait(
+          Wait.Stage.ELECTION, shard.shardId, 0, loop.eventLoop.getMonotonicMs() - silenceMs);
+      onPeerReset(brokerId);
+    }
+  }
+
+  boolean isElectionInProgress() {
+    // A leader that has transferred its leadership already names its successor.
+    return session == null
+        && leaderTracker.isElectionRecent()
+        && membershipDriver.getProbableLeaderId() == node.getLeaderId();
   }
 
   void onPeerReset(int brokerId) {
@@ -321,6 +346,7 @@ final class Replica {
     if (node.isTransferringLeadership() || (session != null && session.isSplitting())) {
       deferredAppends.stopDeferring();
     }
+    leaderTracker.updateLeader();
     long servingTerm = repair.getServingTerm();
     if (session != null && session.getTerm() != servingTerm) {
       stopSession();

@@ -91,8 +91,7 @@ public final class ReplicaHost implements AutoCloseable {
    * open batch.
    */
   public @Nullable ShardService findService(EventLoop currentLoop, int shardId) {
-    ReplicaLoop loop = getReplicaLoop(shardId);
-    Replica replica = loop.eventLoop.equals(currentLoop) ? loop.shards.findReplica(shardId) : null;
+    Replica replica = findReplica(currentLoop, shardId);
     LeaderRowStore session = replica == null ? null : replica.getSession();
     return session == null ? null : session.acquireService();
   }
@@ -151,6 +150,17 @@ public final class ReplicaHost implements AutoCloseable {
     runOnReplicas(replica -> replica.onPeerReset(brokerId));
   }
 
+  /** Reports that a broker has become silent. Its followers here start a pre-vote. */
+  public void onPeerSuspected(int brokerId) {
+    runOnReplicas(replica -> replica.onPeerSuspected(brokerId));
+  }
+
+  /** Returns whether a replica on {@code currentLoop} expects a serving leader in a moment. */
+  public boolean isElectionInProgress(EventLoop currentLoop, int shardId) {
+    Replica replica = findReplica(currentLoop, shardId);
+    return replica != null && replica.isElectionInProgress();
+  }
+
   /** Reports a frame to or from a broker that is still in transit and delays its heartbeats. */
   public void onSlowTransfer(int brokerId) {
     runOnReplicas(replica -> replica.onSlowTransfer(brokerId));
@@ -160,6 +170,11 @@ public final class ReplicaHost implements AutoCloseable {
   @Override
   public void close() {
     host.storage.close();
+  }
+
+  private @Nullable Replica findReplica(EventLoop currentLoop, int shardId) {
+    ReplicaLoop loop = getReplicaLoop(shardId);
+    return loop.eventLoop.equals(currentLoop) ? loop.shards.findReplica(shardId) : null;
   }
 
   private void runOnReplicas(Consumer<Replica> action) {

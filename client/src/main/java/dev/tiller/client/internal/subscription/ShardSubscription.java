@@ -7,6 +7,7 @@ import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
@@ -258,10 +259,11 @@ final class ShardSubscription implements ResponseHandler {
   }
 
   @Override
-  public boolean tryWaitWithoutPings(int idlePingCount) {
+  public boolean canWaitWithoutPings() {
+    ShardRouter router = context.getRouter();
     return answered
-        && address != null
-        && context.getLeaderWatches().tryWatchLeader(shard, address, idlePingCount);
+        && router.tryWatchLeaders(shard)
+        && router.getTable().getAddresses().size() >= context.getTuning().minWatchBrokers();
   }
 
   @Override

@@ -40,7 +40,16 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   private static final RequestBody PING =
       ProtobufRequest.of(Request.newBuilder().setPing(Ping.getDefaultInstance()));
 
-  private record PendingRequest(ResponseHandler handler, long startNanos) {}
+  /** The time beyond the round trip in which a deposed leader must answer a ping. */
+  private static final int DEPOSED_PING_TIMEOUT_MS = 50;
+
+  /**
+   * A connection that could wait without pings sends one per this many frames of deliveries, so the
+   * failure of a busy link is still detected within the silence timeout.
+   */
+  private static final int DELIVERIES_PER_PING = 8;
+
+  private record PendingRequest(ResponseHandler handler, long startNanos, int shardId) {}
 
   private record UnwrittenRequest(long requestId, int shardId, RequestBody bodyCopy) {}
 
@@ -70,7 +79,8 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   private int silenceMs;
 
   private int largestRequestBytes;
-  private int idlePingCount;
+  private int deliveryCountSincePing;
+  private boolean isAwaitingDeposedLeader;
 
   private final long openedAtNanos;
 
@@ -144,7 +154,8 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     long requestId = 0;
     if (handler != null) {
       requestId = nextRequestId++;
-      pendingRequests.put(requestId, new PendingRequest(handler, loop.getMonotonicNanos()));
+      pendingRequests.put(
+          requestId, new PendingRequest(handler, loop.getMonotonicNanos(), shardId));
       scheduleCheck();
     }
 
@@ -159,6 +170,24 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   void sendPing() {
     long startNanos = loop.getMonotonicNanos();
     send(0, PING, response -> recordRoundTrip(startNanos));
+  }
+
+  /** See {@link ConnectionPool#onLeaderDeposed}. */
+  void onLeaderDeposed(int shardId) {
+    // A leader that knows of its successor has answered all requests for the shard.
+    if (pendingRequests.values().stream().anyMatch(pending -> pending.shardId() == shardId)) {
+      close("another broker leads shard " + shardId);
+    } else if (isEstablished() && !isAwaitingDeposedLeader) {
+      isAwaitingDeposedLeader = true;
+      sendPing();
+      loop.schedule(DEPOSED_PING_TIMEOUT_MS + roundTripMs, this::closeIfDeposedLeaderIsSilent);
+    }
+  }
+
+  private void closeIfDeposedLeaderIsSilent() {
+    if (isAwaitingDeposedLeader) {
+      close("no response to a ping after the broker lost a leadership");
+    }
   }
 
   long getRoundTripMs() {
@@ -192,7 +221,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     if (closeCause != null) {
       return;
     }
-    receivedSinceCheck = true;
+    recordReceipt();
     try {
       ConnectionStatus status = ResponseReader.readStatus(frame);
       if (status == null && !established) {
@@ -211,7 +240,12 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
 
   @Override
   public void onPartialFrame() {
+    recordReceipt();
+  }
+
+  private void recordReceipt() {
     receivedSinceCheck = true;
+    isAwaitingDeposedLeader = false;
   }
 
   @Override
@@ -228,7 +262,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
 
   @Override
   public void onDeliveries(long requestId, SubscriptionStatus status, List<GrantView> grants) {
-    idlePingCount = 0;
+    deliveryCountSincePing = Math.min(deliveryCountSincePing + 1, DELIVERIES_PER_PING);
     PendingRequest pending = pendingRequests.get(requestId);
     if (pending != null) {
       pending.handler().onDeliveries(status, grants);
@@ -361,9 +395,10 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   }
 
   private boolean tryBecomeDormant() {
-    if (!List.copyOf(pendingRequests.values()).stream()
-        .allMatch(pending -> pending.handler().tryWaitWithoutPings(idlePingCount))) {
-      idlePingCount++;
+    if (deliveryCountSincePing == DELIVERIES_PER_PING
+        || !List.copyOf(pendingRequests.values()).stream()
+            .allMatch(pending -> pending.handler().canWaitWithoutPings())) {
+      deliveryCountSincePing = 0;
       return false;
     }
     silenceMs = 0;

@@ -121,6 +121,17 @@ public final class ConnectionPool {
     }
   }
 
+  /**
+   * Reports that the broker at {@code address} was replaced as a shard's leader. Its connection is
+   * closed if it has an unanswered request for that shard, or does not answer a ping promptly.
+   */
+  public void onLeaderDeposed(String address, int shardId) {
+    Destination destination = destinations.get(address);
+    if (destination != null) {
+      destination.onLeaderDeposed(shardId);
+    }
+  }
+
   /** Closes all connections and fails their unanswered requests. */
   public void close() {
     closed = true;

@@ -20,6 +20,9 @@ interface Destination {
   /** Connects through {@code relayAddress}, unless that is needless or was tried recently. */
   void requestRelay(int brokerId, String relayAddress);
 
+  /** See {@link ConnectionPool#onLeaderDeposed}. */
+  void onLeaderDeposed(int shardId);
+
   /** Closes the connections that belong to this pool. */
   void close(String reason);
 }

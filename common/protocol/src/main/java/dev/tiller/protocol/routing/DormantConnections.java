@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The connections of a pool that have stopped their own pings, because {@link LeaderWatches} would
- * report the failure of their broker. They share one slow ping, which finds a failed link. Owned by
- * the pool's loop.
+ * The connections of a pool that have stopped their own pings, because a {@link LeaderChangeFeed}
+ * would report the failure of their broker. They share one slow ping, which finds a failed link.
+ * Owned by the pool's loop.
  */
 final class DormantConnections {
   /** A ping takes three packets, so this keeps an idle client under two packets a second. */

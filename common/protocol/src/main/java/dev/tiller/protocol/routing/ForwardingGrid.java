@@ -38,6 +38,9 @@ public final class ForwardingGrid {
    */
   private final Set<Integer> suspectedIds = new HashSet<>();
 
+  /** The brokers that forward nothing until the given time. */
+  private final Map<Integer, Long> avoidedUntilMs = new HashMap<>();
+
   private int[] brokerIds = {};
   private int ownIndex = -1;
   private int width;
@@ -103,6 +106,11 @@ public final class ForwardingGrid {
         });
   }
 
+  /** Sends directly for a while what would go through {@code brokerId}. */
+  void avoidForwarder(int brokerId) {
+    avoidedUntilMs.put(brokerId, pool.getLoop().getMonotonicMs() + DIRECT_INTERVAL_MS);
+  }
+
   boolean isSuspected(int brokerId) {
     return !suspectedIds.isEmpty() && suspectedIds.contains(brokerId);
   }
@@ -112,8 +120,7 @@ public final class ForwardingGrid {
       bypassForwarder(targetId);
     }
     int targetIndex = Arrays.binarySearch(brokerIds, targetId);
-    Long untilMs = directUntilMs.get(targetId);
-    if (targetIndex < 0 || (untilMs != null && pool.getLoop().getMonotonicMs() < untilMs)) {
+    if (targetIndex < 0 || isBefore(directUntilMs.get(targetId))) {
       return null;
     }
     int index = ownIndex - ownIndex % width + targetIndex % width;
@@ -121,7 +128,15 @@ public final class ForwardingGrid {
       // The last row is incomplete, so the column comes first.
       index = targetIndex - targetIndex % width + ownIndex % width;
     }
-    return index == ownIndex || index == targetIndex ? null : table.findAddress(brokerIds[index]);
+    return index == ownIndex
+            || index == targetIndex
+            || isBefore(avoidedUntilMs.get(brokerIds[index]))
+        ? null
+        : table.findAddress(brokerIds[index]);
+  }
+
+  private boolean isBefore(@Nullable Long endMs) {
+    return endMs != null && pool.getLoop().getMonotonicMs() < endMs;
   }
 
   /** Once the ping has its outcome, the pool knows whether the broker is reachable from here. */

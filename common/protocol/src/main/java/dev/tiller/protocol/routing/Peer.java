@@ -120,6 +120,14 @@ final class Peer implements Destination {
   }
 
   @Override
+  public void onLeaderDeposed(int shardId) {
+    direct.onLeaderDeposed(shardId);
+    if (relayed != null) {
+      relayed.onLeaderDeposed(shardId);
+    }
+  }
+
+  @Override
   public void close(String reason) {
     direct.close(reason);
     closeRelayed(reason);

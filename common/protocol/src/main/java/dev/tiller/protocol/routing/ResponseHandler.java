@@ -19,12 +19,8 @@ public interface ResponseHandler {
   /** Receives the final response. */
   void onResponse(Response response);
 
-  /**
-   * Called before a ping of the request's connection, which has sent {@code idlePingCount} pings
-   * since its last delivery. Returns whether the request would learn of the broker's failure
-   * without that connection's pings.
-   */
-  default boolean tryWaitWithoutPings(int idlePingCount) {
+  /** Returns whether the request needs no pings of its connection to learn of a failed broker. */
+  default boolean canWaitWithoutPings() {
     return false;
   }
 

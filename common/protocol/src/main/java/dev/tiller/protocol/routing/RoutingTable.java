@@ -57,6 +57,10 @@ public final class RoutingTable {
     return Collections.unmodifiableMap(addresses);
   }
 
+  @Nullable ShardLocation findShardById(int shardId) {
+    return shardsById.get(shardId);
+  }
+
   @Nullable String findAddress(int brokerId) {
     return addresses.get(brokerId);
   }

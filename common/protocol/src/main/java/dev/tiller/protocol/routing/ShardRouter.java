@@ -11,6 +11,7 @@ import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.GetRouting;
+import dev.tiller.protocol.wire.LeaderChange;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
@@ -39,6 +40,7 @@ public final class ShardRouter {
   /** The shards whose target has failed since the last refresh. */
   private final Set<Integer> failedShardIds = new LinkedHashSet<>();
 
+  private @Nullable ClientWatches watches;
   private int relayIndex;
   private long nextRefreshMs = Long.MIN_VALUE;
   private long nextFailoverRefreshMs = Long.MIN_VALUE;
@@ -89,6 +91,34 @@ public final class ShardRouter {
     rangeListeners.remove(listener);
   }
 
+  /** Makes a client's router ask brokers for leader changes. A broker's router is told them. */
+  public void enableWatches() {
+    watches = new ClientWatches(pool, table, this::applyLeaderChange);
+  }
+
+  /**
+   * Starts missing watches at the replicas of {@code shard}. Returns whether the router would learn
+   * of the failure of any one leader without pings.
+   */
+  public boolean tryWatchLeaders(ShardLocation shard) {
+    return watches != null && watches.tryCompleteWatches(shard);
+  }
+
+  /** Redirects a shard's requests, including those that wait at its deposed leader. */
+  public void applyLeaderChange(LeaderChange change) {
+    ShardLocation shard = table.findShardById(change.getShardId());
+    if (shard != null && isUsable(change.getLeaderId())) {
+      shard.redirectTarget(change.getLeaderId());
+      // Routing tables still name the deposed leader.
+      shard.confirmTarget();
+    }
+    grid.avoidForwarder(change.getDeposedLeaderId());
+    String deposedAddress = table.findAddress(change.getDeposedLeaderId());
+    if (deposedAddress != null) {
+      pool.onLeaderDeposed(deposedAddress, change.getShardId());
+    }
+  }
+
   /** Merges a view of the cluster into the table. */
   public void applyRouting(Routing routing) {
     if (table.merge(routing)) {
@@ -130,6 +160,7 @@ public final class ShardRouter {
       ShardAttempt attempt = new ShardAttempt(shard, address, body.getType(), handler);
       handler.setTimeoutListener(attempt);
       grid.sendRequest(shard.getTargetId(), address, shard.getShardId(), body, attempt);
+      tryWatchLeaders(shard);
     }
     return address;
   }
@@ -338,8 +369,8 @@ public final class ShardRouter {
     }
 
     @Override
-    public boolean tryWaitWithoutPings(int idlePingCount) {
-      return handler.tryWaitWithoutPings(idlePingCount);
+    public boolean canWaitWithoutPings() {
+      return handler.canWaitWithoutPings();
     }
 
     @Override

@@ -65,6 +65,11 @@ final class SharedPeer implements Destination {
   }
 
   @Override
+  public void onLeaderDeposed(int shardId) {
+    // The owner's router receives the same change.
+  }
+
+  @Override
   public void close(String reason) {
     // The owner's other users still need the connection.
   }

@@ -166,8 +166,11 @@ public final class AcceptedConnection implements ConnectionHandler {
 
   @Override
   public void onPartialFrame() {
-    if (receiver != null && slowFrames.recordPartialFrame()) {
-      receiver.onSlowFrame();
+    if (receiver != null) {
+      receiver.onPartialFrame();
+      if (slowFrames.recordPartialFrame()) {
+        receiver.onSlowFrame();
+      }
     }
   }
 

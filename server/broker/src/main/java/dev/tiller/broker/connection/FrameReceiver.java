@@ -8,6 +8,9 @@ public interface FrameReceiver {
   /** Handles a frame. A malformed frame closes the connection. */
   void onFrame(SharedBuffer frame) throws InvalidProtocolBufferException;
 
+  /** Reports that part of a frame has arrived. */
+  default void onPartialFrame() {}
+
   /** Reports, at intervals, that a frame is slow but still arriving. */
   default void onSlowFrame() {}
 

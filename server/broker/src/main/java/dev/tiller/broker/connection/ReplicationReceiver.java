@@ -9,9 +9,12 @@ public final class ReplicationReceiver implements FrameReceiver {
   private final Connection connection;
   private final int peerId;
   private final ReplicaHost host;
+  private final PeerFailureDetector.PeerMonitor monitor;
   private final ConfirmationSender confirmationSender;
 
-  public ReplicationReceiver(Connection connection, int peerId, ReplicaHost host) {
+  public ReplicationReceiver(
+      Connection connection, int peerId, ReplicaHost host, PeerFailureDetector detector) {
+    monitor = detector.getMonitor(peerId);
     this.connection = connection;
     this.peerId = peerId;
     this.host = host;
@@ -20,8 +23,14 @@ public final class ReplicationReceiver implements FrameReceiver {
 
   @Override
   public void onFrame(SharedBuffer frame) {
+    monitor.recordReceipt();
     host.onPeerFrame(connection.getLoop(), peerId, frame);
     confirmationSender.confirmFrame();
+  }
+
+  @Override
+  public void onPartialFrame() {
+    monitor.recordReceipt();
   }
 
   @Override

@@ -58,7 +58,13 @@ final class ReadAdmission {
   static int getResponseBytes(Request request) {
     return switch (request.getBodyCase()) {
       case TRANSFER, LOG_CATALOG_VERSION, NACK, RENEW -> 0;
-      case SUBSCRIBE, OPEN_SESSION, CLOSE_SESSION, PING, WATCH_LEADER, LOOKUP_QUEUE, BODY_NOT_SET ->
+      case SUBSCRIBE,
+          OPEN_SESSION,
+          CLOSE_SESSION,
+          PING,
+          WATCH_LEADER_CHANGES,
+          LOOKUP_QUEUE,
+          BODY_NOT_SET ->
           0;
       case READ_STATE -> Limits.MAX_STATE_BYTES;
       case GET_ROUTING, GET_METRICS, AGENT -> REPORT_BYTES;

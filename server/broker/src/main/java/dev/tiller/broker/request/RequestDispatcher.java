@@ -11,10 +11,10 @@ import dev.tiller.protocol.packed.ForwardedRequest;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.SendView;
-import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.ShardService;
 import dev.tiller.transport.Connection;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class RequestDispatcher {
   private final List<EventLoop> eventLoops;
   private final List<BrokerLoop> loops;
-  private final List<LeaderWatchers> watchersByLoop;
+  private final List<LeaderChangeWatchers> watchersByLoop;
+  private final List<DelayedRefusals> refusalsByLoop;
   private final List<RevocationMonitor> revocationMonitorsByLoop;
   private final BrokerLoop controlLoop;
   private final ReplicaHost host;
@@ -53,6 +54,8 @@ public final class RequestDispatcher {
       ReplicaHost host,
       Consumer<Call> brokerCallHandler,
       RequestForwarder forwarder,
+      LeaderChangeLog leaderChanges,
+      Catalog catalog,
       BrokerSettings settings,
       ClientResources resources,
       MeterRegistry meters) {
@@ -69,8 +72,9 @@ public final class RequestDispatcher {
             .toList();
     watchersByLoop =
         eventLoops.stream()
-            .map(loop -> new LeaderWatchers(loop, shardId -> host.getLeaderHint(shardId)))
+            .map(loop -> new LeaderChangeWatchers(loop, leaderChanges, catalog))
             .toList();
+    refusalsByLoop = eventLoops.stream().map(loop -> new DelayedRefusals(loop, host)).toList();
     revocationMonitorsByLoop = eventLoops.stream().map(RevocationMonitor::new).toList();
     controlLoop = loops.get(eventLoops.indexOf(controlEventLoop));
     sendBudget =
@@ -123,7 +127,7 @@ public final class RequestDispatcher {
     }
     switch (protobuf.request().getBodyCase()) {
       case PING -> call.respond(Responses.EMPTY);
-      case WATCH_LEADER -> watchersByLoop.get(call.getLoop().getIndex()).addCall(call);
+      case WATCH_LEADER_CHANGES -> watchersByLoop.get(call.getLoop().getIndex()).addCall(call);
       case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the request has no known body");
       case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT ->
           call.moveToLoop(controlLoop, () -> brokerCallHandler.accept(call));
@@ -137,17 +141,16 @@ public final class RequestDispatcher {
 
   private void handleShardCall(ConnectionCall call) {
     int shardId = call.getShardId();
-    ShardService service = host.findService(call.getLoop().getEventLoop(), shardId);
+    DelayedRefusals refusals = refusalsByLoop.get(call.getLoop().getIndex());
+    ShardService service =
+        refusals.hasCalls(shardId)
+            ? null
+            : host.findService(call.getLoop().getEventLoop(), shardId);
     if (service != null) {
       service.onCall(call);
-      return;
+    } else {
+      refusals.refuseCall(call);
     }
-    call.fail(
-        Failure.newBuilder()
-            .setCode(FailureCode.NOT_LEADER)
-            .setDetail("the broker does not lead shard " + shardId)
-            .setLeaderId(host.getLeaderHint(shardId))
-            .build());
   }
 
   private BrokerLoop getBrokerLoop(EventLoop eventLoop) {

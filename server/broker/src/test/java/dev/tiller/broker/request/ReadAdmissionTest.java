@@ -102,6 +102,8 @@ class ReadAdmissionTest {
             null,
             call -> {},
             null,
+            new LeaderChangeLog(loop::getMonotonicMs),
+            null,
             BrokerSettings.DEFAULT,
             resources,
             new SimpleMeterRegistry());

@@ -197,8 +197,7 @@ public final class SimulatedCluster {
             defaults.recallDelayMs(),
             defaults.errorRetryMs(),
             defaults.receiveLingerMs(),
-            scheduler.drawValue(2, defaults.minWatchBrokers()),
-            scheduler.drawValue(0, 0, 1));
+            scheduler.drawValue(2, defaults.minWatchBrokers()));
     return createClient(
         thread,
         new ClientSettings(

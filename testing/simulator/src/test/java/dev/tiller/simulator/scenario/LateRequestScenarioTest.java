@@ -62,7 +62,7 @@ class LateRequestScenarioTest {
   private static final Set<String> READS =
       parseNames(
           """
-          read_state ping get_routing lookup_queue get_metrics watch_leader get_queue_stats
+          read_state ping get_routing lookup_queue get_metrics watch_leader_changes get_queue_stats
           peek_messages list_keys describe_key list_producers describe_producer list_states
           rank_queues list_workers get_queue list_queues get_cluster_status list_tokens get_token
           list_quotas describe_broker fetch_metadata list_replicas await_completion check_queue_id await_outbox

@@ -18,11 +18,12 @@ import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetRouting;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRecord;
-import dev.tiller.protocol.wire.WatchLeader;
+import dev.tiller.protocol.wire.WatchLeaderChanges;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -57,10 +58,15 @@ class MutatedRequestScenarioTest {
     RequestBody watch =
         ProtobufRequest.of(
             Request.newBuilder()
-                .setWatchLeader(WatchLeader.newBuilder().setLeaderId(shard.leaderId())));
+                .setWatchLeaderChanges(WatchLeaderChanges.newBuilder().setAfterSequence(1)));
+    RequestBody getRouting =
+        ProtobufRequest.of(
+            Request.newBuilder()
+                .setGetRouting(GetRouting.newBuilder().addShardIds(shard.shardId())));
     List<Response> responses = new ArrayList<>();
     for (int round = 0; round < Integer.getInteger("mutation.roundCount", 100); round++) {
       responses.add(sendRequest(mutateRequest(watch), false));
+      responses.add(sendRequest(mutateRequest(getRouting), false));
       responses.add(sendRequest(mutateRequest(forwardToLeader(createTransfer())), false));
       responses.add(sendRequest(mutateRequest(forwardToLeader(createTransfer())), true));
       responses.add(sendRequest(mutateRequest(forwardToLeader(forwardToLeader(watch))), true));
@@ -100,7 +106,7 @@ class MutatedRequestScenarioTest {
     return new EncodedRequest(body.getType(), SharedBuffer.wrap(Arrays.copyOf(bytes, sizeBytes)));
   }
 
-  /** Uses a new connection, and closes it after 500 ms to end a watch of the actual leader. */
+  /** Uses a new connection, and closes it after 500 ms to end a watch. */
   private Response sendRequest(RequestBody body, boolean fromBroker) {
     ConnectionPool pool =
         new ConnectionPool(

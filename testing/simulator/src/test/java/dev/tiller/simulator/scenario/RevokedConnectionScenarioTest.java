@@ -18,7 +18,7 @@ import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
-import dev.tiller.protocol.wire.WatchLeader;
+import dev.tiller.protocol.wire.WatchLeaderChanges;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedThread;
@@ -90,7 +90,7 @@ class RevokedConnectionScenarioTest {
   }
 
   @Test
-  void connectionKeepsOneWatchPerShard() {
+  void connectionKeepsOneWatch() {
     for (int count = 0; count < 5; count++) {
       sendWatch();
     }
@@ -101,7 +101,7 @@ class RevokedConnectionScenarioTest {
   private void sendWatch() {
     sendRequest(
         Request.newBuilder()
-            .setWatchLeader(WatchLeader.newBuilder().setLeaderId(shard.leaderId())));
+            .setWatchLeaderChanges(WatchLeaderChanges.newBuilder().setAfterSequence(1)));
   }
 
   private void sendRequest(Request.Builder request) {

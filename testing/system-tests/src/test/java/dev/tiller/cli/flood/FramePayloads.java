@@ -223,7 +223,7 @@ final class FramePayloads {
     LongStream.range(0, Limits.MAX_CREDIT).forEach(subscribe::addHeldTokens);
     addFrame(createRequest(routeKey).setSubscribe(subscribe), 3);
     Request.Builder watch = createRequest(routeKey);
-    watch.getWatchLeaderBuilder().setLeaderId(Leaders.awaitLedShard(client, routeKey).leaderId());
+    watch.getWatchLeaderChangesBuilder();
     addFrame(watch, REQUESTS_PER_FRAME);
     SubscriptionUpdate update = new SubscriptionUpdate(0, 0, 0, 0, 0, false);
     addPackedFrame(routeKey, update, REQUESTS_PER_FRAME);
