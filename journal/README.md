@@ -59,6 +59,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [partial-failures.md](partial-failures.md) | Missing links, slow handshakes and slow brokers |
 | [placement-and-balancing.md](placement-and-balancing.md) | Placement and balancing |
 | [placement-by-capacity.md](placement-by-capacity.md) | Placement by capacity |
+| [planner-thread.md](planner-thread.md) | The planner's thread, and the repair delay |
 | [probes.md](probes.md) | Probes for load balancers and restarts |
 | [queue-hot-path.md](queue-hot-path.md) | Storing, granting and committing a message |
 | [queue-rankings.md](queue-rankings.md) | Queue rankings and per-queue metrics |

@@ -59,3 +59,17 @@ over 100 years to reach 2^53. Data of format 1 has no confirmed version, so its 
 
 The revocation scenario first passed with the leader's wait removed: its producer's session was on a shard whose broker knew of the
 revocation. It now also reads a state from the cut-off shard, and fails without the wait.
+
+## A shard without a leader
+
+Rounds ran one after another, so a leaderless shard held back every later version on all shards, and every change waited for every shard.
+
+| Option | Result |
+|---|---|
+| Skip a shard that has no leader | The controller cannot tell it from one that is cut off and still serves. |
+| Store the version on the reachable replicas, and carry it in votes and acknowledgements | It would help only a shard that waits for a restarted replica, and changes elections. Not built. |
+| **Each shard follows the newest version by itself** | Chosen. A change is confirmed even if some shard is leaderless at every moment. |
+| **A change of settings waits only for the queue's shards,** unless other shards read that setting | Chosen. |
+
+`ControllerIndependenceTest` has both cases. Each was `OUTCOME_UNKNOWN` for as long as the other shard had no leader, and is now answered at once.
+Deletions, revocations, quotas, subscriptions of topics and a backup's cut still need every shard, because any shard acts on them.

@@ -274,6 +274,7 @@ public final class Broker {
         ? new ControllerService(
             context,
             dependencies.router()::sendToKey,
+            environment.planningExecutor(),
             environment.random(),
             settings.control(),
             environment.meterRegistry())

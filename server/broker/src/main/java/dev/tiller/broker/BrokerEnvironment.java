@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
  * @param checkpointExecutor runs blocking writes, one at a time
  * @param readExecutor runs blocking reads
  * @param backupExecutor runs the blocking tasks of backups and restores
+ * @param planningExecutor runs the planner while this broker leads the controller
  * @param random used on every loop; it must not repeat its output after a restart
  * @param fatalErrorHandler halts the broker; called on any thread
  * @param removalHandler stops the broker after an operator removed it from the cluster
@@ -31,6 +32,7 @@ public record BrokerEnvironment(
     Executor checkpointExecutor,
     Executor readExecutor,
     Executor backupExecutor,
+    Executor planningExecutor,
     HostStorage storage,
     LocationOpener backupLocations,
     RandomGenerator random,

@@ -36,6 +36,7 @@ class ControlLimitTest {
                 new InMemoryRowStore(diskLoop, shard.rows),
                 cluster.loop),
             (routeKey, request, handler) -> {},
+            Runnable::run,
             cluster.random,
             cluster.settings,
             cluster.meters);

@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -65,6 +66,7 @@ final class FakeCluster {
   final Map<Integer, FakeBroker> brokersById = new HashMap<>();
   final Map<Integer, FakeShard> shards = new TreeMap<>();
   boolean movesPaused;
+  Executor planningExecutor = controllerLoop::runInstantly;
   SplitResult splitResult = SplitResult.APPLIED;
 
   /** Returns true for a call between brokers that it takes over. */
@@ -314,6 +316,7 @@ final class FakeCluster {
           new ControllerService(
               new ShardContext(0, shard.range, controllerStore, controllerLoop),
               this::callShard,
+              task -> planningExecutor.execute(task),
               ticketRandom,
               settings,
               meters);

@@ -1,6 +1,7 @@
 package dev.tiller.controller;
 
 import dev.tiller.transport.EventLoop;
+import io.micrometer.core.instrument.Timer;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 
@@ -10,6 +11,7 @@ final class TimedLoop implements EventLoop {
   long longestTaskNanos;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final EventLoop loop;
+  private boolean isInline;
 
   TimedLoop(EventLoop loop) {
     this.loop = loop;
@@ -23,9 +25,21 @@ final class TimedLoop implements EventLoop {
     longestTaskNanos = Math.max(longestTaskNanos, elapsedNanos);
   }
 
+  /** Runs another thread's task as if it took no time, so its results arrive before any event. */
+  void runInstantly(Runnable task) {
+    isInline = true;
+    task.run();
+    isInline = false;
+  }
+
   @Override
   public void execute(Runnable task) {
-    loop.execute(() -> runTask(task));
+    if (isInline) {
+      isInline = false;
+      task.run();
+    } else {
+      loop.execute(() -> runTask(task));
+    }
   }
 
   @Override

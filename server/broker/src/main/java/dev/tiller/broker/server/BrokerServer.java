@@ -75,6 +75,7 @@ public final class BrokerServer implements AutoCloseable {
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),
             pools.createPool("backup", BackupEnvironment.CONCURRENT_TASK_COUNT + 1),
+            pools.createPool("planner", 1),
             new DiskStorage(directory, settings, pools, registry, this::onFatalError),
             BackupLocations::openLocation,
             new SecureRandom(),

@@ -46,6 +46,7 @@ final class ClusterObserver {
   private final Map<Integer, LoadAverage> loads = new HashMap<>();
   private final Map<Integer, Long> changeTimesMs = new HashMap<>();
   private final Map<Integer, Long> warmupStartTimesMs = new HashMap<>();
+  private final Map<Integer, Long> inheritedDowntimesMs;
 
   /** Stands in for a broker's first heartbeat, so that its timeout starts with this leadership. */
   private final ReceivedHeartbeat initialHeartbeat;
@@ -57,6 +58,7 @@ final class ClusterObserver {
     this.settings = settings;
     estimator =
         new LoadEstimator(settings.heartbeatIntervalMs(), settings.planner().loadWindowMs());
+    inheritedDowntimesMs = metadata.getCluster().getDowntimesMsMap();
     slowBrokers = new SlowBrokerDetector(loop, settings);
     moveTargets = new MoveTargets(metadata, this, loop, settings);
     initialHeartbeat =
@@ -114,6 +116,12 @@ final class ClusterObserver {
     return loop.getMonotonicMs() - received.receivedAtMs() + received.heartbeat().getUnreachedMs();
   }
 
+  /** Returns the silence, including that which earlier leaders saw if it has lasted since. */
+  long getDowntimeMs(int brokerId) {
+    return getSilenceMs(brokerId)
+        + (heartbeats.containsKey(brokerId) ? 0 : inheritedDowntimesMs.getOrDefault(brokerId, 0L));
+  }
+
   /** Returns whether a broker timed out. Directly after an election it is neither down nor up. */
   boolean isDown(int brokerId) {
     return getSilenceMs(brokerId) >= settings.brokerTimeoutMs();
@@ -158,7 +166,7 @@ final class ClusterObserver {
 
   /** Returns whether a broker has been down for the repair delay. */
   boolean hasFailed(int brokerId) {
-    return isDown(brokerId) && getSilenceMs(brokerId) >= settings.planner().repairDelayMs();
+    return isDown(brokerId) && getDowntimeMs(brokerId) >= settings.planner().repairDelayMs();
   }
 
   /** Returns whether a broker became a leader, or had an unverified replica, in the last window. */

@@ -13,6 +13,7 @@ import dev.tiller.shard.ShardService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class ControllerService implements ShardService {
 
   private final ShardContext context;
   private final ShardCaller shards;
+  private final Executor planningExecutor;
   private final RandomGenerator random;
   private final ControlSettings settings;
   private final MeterRegistry meters;
@@ -42,11 +44,13 @@ public final class ControllerService implements ShardService {
   public ControllerService(
       ShardContext context,
       ShardCaller shards,
+      Executor planningExecutor,
       RandomGenerator random,
       ControlSettings settings,
       MeterRegistry meters) {
     this.context = context;
     this.shards = shards;
+    this.planningExecutor = planningExecutor;
     this.random = random;
     this.settings = settings;
     this.meters = meters;
@@ -90,7 +94,8 @@ public final class ControllerService implements ShardService {
       store.putShard(ownShard.toBuilder().setAwaitingBootstrap(false));
     }
     dispatcher =
-        new RequestDispatcher(context.store(), store, shards, loop, random, settings, meters);
+        new RequestDispatcher(
+            context.store(), store, shards, loop, planningExecutor, random, settings, meters);
     waitingCalls.forEach(dispatcher::dispatchCall);
     waitingCalls.clear();
   }

@@ -1,8 +1,11 @@
 package dev.tiller.controller.service;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.StartCut;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.wire.ControllerResponse;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * no cut for it. Owned by the shard's loop.
  */
 final class CutRounds {
-  private record Round(Call call, BarrierRound barrier) {}
+  private record Round(Call call, long cutNumber, ShardBarrier barrier) {}
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
@@ -55,26 +58,39 @@ final class CutRounds {
     if (current != null) {
       failRound(current, FailureCode.CONFLICT, "a later backup has replaced this one");
     }
-    LogCatalogVersion request = LogCatalogVersion.newBuilder().setCutNumber(cutNumber).build();
-    Round round =
-        new Round(
-            call, new BarrierRound(request, shards, loop, token -> finishRound(call, cutNumber)));
+    ShardBarrier barrier =
+        new ShardBarrier(
+            metadata,
+            shards,
+            loop,
+            0,
+            number -> LogCatalogVersion.newBuilder().setCutNumber(number),
+            range -> finishRoundIfLogged());
+    Round round = new Round(call, cutNumber, barrier);
     current = round;
-    round.barrier().start(metadata);
+    barrier.raiseNumber(cutNumber);
     loop.schedule(timeoutMs, () -> expireRound(round));
   }
 
-  private void finishRound(Call call, long cutNumber) {
+  private void finishRoundIfLogged() {
+    Round round = requireNonNull(current);
+    if (round.barrier().getLoggedNumber() < round.cutNumber()) {
+      return;
+    }
     current = null;
-    InternalResponse result = InternalResponse.newBuilder().setCutNumber(cutNumber).build();
-    call.respond(
-        Response.newBuilder()
-            .setController(ControllerResponse.newBuilder().setInternal(result.toByteString())));
+    InternalResponse result = InternalResponse.newBuilder().setCutNumber(round.cutNumber()).build();
+    round
+        .call()
+        .respond(
+            Response.newBuilder()
+                .setController(ControllerResponse.newBuilder().setInternal(result.toByteString())));
   }
 
   private void expireRound(Round round) {
     if (round.equals(current)) {
-      int shardId = metadata.getShardAt(round.barrier().getPendingKey()).getRoute().getShardId();
+      ShardRecord shard =
+          round.barrier().findPendingShard(round.cutNumber(), ShardBarrier.ALL_KEYS);
+      int shardId = requireNonNull(shard).getRoute().getShardId();
       failRound(
           round,
           FailureCode.UNAVAILABLE,

@@ -5,69 +5,80 @@ import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LogCatalogVersion;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms changes that invalidate the brokers' caches. A version is confirmed once every shard has
- * logged it, after which no leader serves with an older cache. One round confirms all the changes
- * that wait. See journal/metadata-barrier.md. Owned by the shard's loop.
+ * logged it, after which no leader serves with an older cache. A change that only some shards use
+ * waits only for those. See journal/metadata-barrier.md. Owned by the shard's loop.
  */
 final class MetadataBarrier {
-  private record Wait(long version, Runnable onConfirmed) {}
+  private record Wait(long version, KeyRange range, Runnable onConfirmed) {}
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
-  private final ShardCaller shards;
+  private final ShardBarrier barrier;
   private final EventLoop loop;
   private final int timeoutMs;
 
   /** One per unanswered call, which the broker bounds for each connection. */
   private final Set<Wait> waits = new LinkedHashSet<>();
 
-  private long requestedVersion;
-  private @Nullable BarrierRound round;
-
   /** Resumes the confirmation of the changes that an earlier leader committed. */
   MetadataBarrier(MetadataStore store, ShardCaller shards, EventLoop loop, int timeoutMs) {
     this.store = store;
     this.metadata = store.getMetadata();
-    this.shards = shards;
+
     this.loop = loop;
     this.timeoutMs = timeoutMs;
-    requestedVersion =
+    barrier =
+        new ShardBarrier(
+            metadata,
+            shards,
+            loop,
+            getConfirmedVersion(),
+            version -> LogCatalogVersion.newBuilder().setVersion(version),
+            this::onRangeLogged);
+    barrier.raiseNumber(
         Stream.concat(
                 metadata.getQueues().values().stream(), metadata.getTopics().values().stream())
             .mapToLong(QueueRecord::getSettingsVersion)
-            .reduce(metadata.getLastDeletionVersion(), Math::max);
-    startRoundIfNeeded();
+            .reduce(metadata.getLastDeletionVersion(), Math::max));
   }
 
-  /** Confirms a committed version, and runs one of the actions. A timeout cancels nothing. */
-  void confirmVersion(long version, Runnable onConfirmed, Runnable onTimeout) {
-    if (version <= getConfirmedVersion()) {
+  /**
+   * Has all shards log a committed version, and runs one of the actions. A timeout cancels nothing.
+   *
+   * @param range the route keys whose shards must have logged it before {@code onConfirmed} runs
+   * @param onTimeout receives the description of a shard that has not
+   */
+  void confirmVersion(
+      long version, KeyRange range, Runnable onConfirmed, Consumer<String> onTimeout) {
+    barrier.raiseNumber(version);
+    Wait wait = new Wait(version, range, onConfirmed);
+    if (isConfirmed(wait)) {
       onConfirmed.run();
       return;
     }
-    Wait wait = new Wait(version, onConfirmed);
     waits.add(wait);
     loop.schedule(
         timeoutMs,
         () -> {
           if (waits.remove(wait)) {
-            onTimeout.run();
+            onTimeout.accept(describePendingShard(version, range));
           }
         });
-    requestedVersion = Math.max(requestedVersion, version);
-    startRoundIfNeeded();
   }
 
   /**
@@ -106,48 +117,44 @@ final class MetadataBarrier {
     if (metadata.getCluster().getTombstoneHorizon() > confirmedVersion
         || metadata.getTombstones().tailMap(confirmedVersion, false).values().stream()
             .anyMatch(filter)) {
-      // The removal of a broker can raise the horizon, and starts no round itself.
-      requestedVersion = Math.max(requestedVersion, metadata.getCluster().getTombstoneHorizon());
-      startRoundIfNeeded();
+      // The removal of a broker can raise the horizon, and starts no barrier itself.
+      barrier.raiseNumber(metadata.getCluster().getTombstoneHorizon());
       throw new RefusalException(
           FailureCode.UNAVAILABLE,
           "%s until %s confirms an earlier deletion"
-              .formatted(consequence, describePendingShard()));
+              .formatted(
+                  consequence, describePendingShard(confirmedVersion + 1, ShardBarrier.ALL_KEYS)));
     }
   }
 
-  String describePendingShard() {
-    return round == null
-        ? "every shard"
-        : "shard " + metadata.getShardAt(round.getPendingKey()).getRoute().getShardId();
+  private String describePendingShard(long version, KeyRange range) {
+    ShardRecord shard = barrier.findPendingShard(version, range);
+    return shard == null ? "every shard" : "shard " + shard.getRoute().getShardId();
   }
 
   private long getConfirmedVersion() {
     return metadata.getCluster().getConfirmedVersion();
   }
 
-  private void startRoundIfNeeded() {
-    long version = requestedVersion;
-    if (round != null || version <= getConfirmedVersion()) {
-      return;
-    }
-    LogCatalogVersion request = LogCatalogVersion.newBuilder().setVersion(version).build();
-    round = new BarrierRound(request, shards, loop, token -> onRoundCompleted(version, token));
-    round.start(metadata);
+  private boolean isConfirmed(Wait wait) {
+    return wait.version() <= getConfirmedVersion()
+        || (!wait.range().equals(ShardBarrier.ALL_KEYS)
+            && barrier.findPendingShard(wait.version(), wait.range()) == null);
   }
 
-  private void onRoundCompleted(long version, long nextFencingToken) {
-    round = null;
+  private void onRangeLogged(KeyRange range) {
     ClusterRecord cluster = metadata.getCluster();
-    store.putCluster(
-        cluster.toBuilder()
-            .setConfirmedVersion(version)
-            .setMinFencingToken(Math.max(cluster.getMinFencingToken(), nextFencingToken)));
+    if (barrier.getLoggedNumber() > cluster.getConfirmedVersion()) {
+      store.putCluster(
+          cluster.toBuilder()
+              .setConfirmedVersion(barrier.getLoggedNumber())
+              .setMinFencingToken(
+                  Math.max(cluster.getMinFencingToken(), barrier.getMaxNextToken())));
+    }
     for (Wait wait : List.copyOf(waits)) {
-      if (wait.version() <= version && waits.remove(wait)) {
+      if (wait.range().overlaps(range) && isConfirmed(wait) && waits.remove(wait)) {
         wait.onConfirmed().run();
       }
     }
-    startRoundIfNeeded();
   }
 }

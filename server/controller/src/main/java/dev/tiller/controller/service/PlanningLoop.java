@@ -18,31 +18,40 @@ import dev.tiller.transport.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /**
- * Runs the planner once per heartbeat interval and starts its actions. Owned by the shard's loop.
+ * Runs the planner once per heartbeat interval and starts its actions. Planning takes hundreds of
+ * milliseconds in a large cluster, so it has a thread of its own, which sees only the immutable
+ * view. Everything else is owned by the shard's loop.
  */
 final class PlanningLoop {
+  private final MetadataStore store;
   private final ClusterMetadata metadata;
   private final ClusterObserver observer;
   private final ShardOperations operations;
   private final HeartbeatResponder heartbeats;
   private final QueueCatalog queues;
   private final EventLoop loop;
+  private final Executor planningExecutor;
   private final ControlSettings settings;
   private Plan plan = Plan.EMPTY;
   private int controllerTransferCount;
+  private boolean isPlanning;
 
   PlanningLoop(
-      ClusterMetadata metadata,
+      MetadataStore store,
       ClusterObserver observer,
       ShardOperations operations,
       HeartbeatResponder heartbeats,
       QueueCatalog queues,
       EventLoop loop,
+      Executor planningExecutor,
       ControlSettings settings) {
-    this.metadata = metadata;
+    this.store = store;
+    this.metadata = store.getMetadata();
+    this.planningExecutor = planningExecutor;
     this.observer = observer;
     this.operations = operations;
     this.heartbeats = heartbeats;
@@ -56,8 +65,14 @@ final class PlanningLoop {
   }
 
   private void runRound() {
+    scheduleRound();
+    if (isPlanning) {
+      return;
+    }
+    isPlanning = true;
     List.copyOf(metadata.getShards()).forEach(operations::retireOperations);
     observer.getSlowBrokers().updateMedian();
+    Downtimes.storeDowntimes(store, observer, settings.planner().repairDelayMs());
     transferControllerIfSuspect();
     observer.getMoveTargets().trackLearners();
     observer.getMoveTargets().retireExemptions();
@@ -74,7 +89,18 @@ final class PlanningLoop {
             loads.getLoadVariance(),
             queues.getExpectedRates().pollRates(),
             metadata.getCluster().getBalancingEnabled());
-    plan = Planner.createPlan(view, plan, settings.planner());
+    Plan previousPlan = plan;
+    List<BrokerRecord> brokers = List.copyOf(metadata.getBrokers());
+    planningExecutor.execute(
+        () -> {
+          Plan nextPlan = Planner.createPlan(view, previousPlan, settings.planner());
+          loop.execute(() -> applyPlan(nextPlan, view, brokers));
+        });
+  }
+
+  private void applyPlan(Plan nextPlan, ClusterView view, List<BrokerRecord> brokers) {
+    plan = nextPlan;
+    isPlanning = false;
     observer.updateCapacities(
         plan.relativeLoads(),
         view.shards().stream()
@@ -83,7 +109,7 @@ final class PlanningLoop {
             .collect(Collectors.toSet()));
     heartbeats.setPlannedShards(plan.plannedShards());
     Set<Integer> commandedBrokerIds = new TreeSet<>();
-    for (Action action : plan.actions()) {
+    for (Action action : listValidActions(view, brokers)) {
       commandedBrokerIds.add(operations.startAction(action));
       if (action instanceof Action.Move move) {
         observer.getMoveTargets().removeExemption(move.shardId());
@@ -92,7 +118,21 @@ final class PlanningLoop {
       }
     }
     commandedBrokerIds.forEach(heartbeats::answerHeartbeat);
-    scheduleRound();
+  }
+
+  /** Drops the actions whose inputs an operator or a report has changed since {@code view}. */
+  private List<Action> listValidActions(ClusterView view, List<BrokerRecord> brokers) {
+    if (plan.actions().isEmpty()
+        || view.balancingEnabled() != metadata.getCluster().getBalancingEnabled()
+        || !brokers.equals(List.copyOf(metadata.getBrokers()))) {
+      return List.of();
+    }
+    Set<ShardRecord> plannedRecords =
+        view.shards().stream().map(ShardView::record).collect(Collectors.toSet());
+    return plan.actions().stream()
+        .filter(action -> plannedRecords.contains(metadata.findShard(action.shardId())))
+        .filter(action -> !operations.hasPendingCommand(action.shardId()))
+        .toList();
   }
 
   /** A slow broker cannot measure the others, so another one must lead to identify it. */

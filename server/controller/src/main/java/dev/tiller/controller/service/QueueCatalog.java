@@ -110,7 +110,7 @@ final class QueueCatalog {
       guard.checkQueueChange(request, ticket);
       updated = updated.toBuilder().setChangedAtMs(changeTimeMs).build();
       if (!updated.getQueue().equals(existing.getQueue())) {
-        updated = updated.toBuilder().setSettingsVersion(metadata.getVersion() + 1).build();
+        updated = SettingsScope.setVersions(metadata, existing, updated);
       }
       removeFromIndexes(existing);
       store.putQueue(updated);
@@ -142,11 +142,6 @@ final class QueueCatalog {
       store.putQueue(updated);
     }
     return createFullEntry(updated);
-  }
-
-  /** Returns the version that a shard needs for the current settings of a queue. */
-  long getSettingsVersion(String name) {
-    return requireQueue(name).getSettingsVersion();
   }
 
   void deleteQueue(Principal principal, DeleteQueue request, Ticket ticket) {

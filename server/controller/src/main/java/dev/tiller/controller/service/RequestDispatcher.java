@@ -9,6 +9,7 @@ import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.TokenPrincipal;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
@@ -18,11 +19,14 @@ import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.protocol.wire.UsageReport;
 import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowStore;
 import dev.tiller.shard.TicketIssuer;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Authorizes and executes requests against loaded metadata. Owned by the shard's loop. */
@@ -49,6 +53,7 @@ final class RequestDispatcher {
       MetadataStore store,
       ShardCaller shards,
       EventLoop loop,
+      Executor planningExecutor,
       RandomGenerator random,
       ControlSettings settings,
       MeterRegistry meters) {
@@ -69,7 +74,8 @@ final class RequestDispatcher {
     reporter = new ClusterReporter(metadata, observer, settings);
     cuts = new CutRounds(store, shards, loop, settings.brokerTimeoutMs());
     upgrades = new UpgradeFinalizer(store, observer, loop, settings);
-    new PlanningLoop(metadata, observer, operations, heartbeats, queues, loop, settings)
+    new PlanningLoop(
+            store, observer, operations, heartbeats, queues, loop, planningExecutor, settings)
         .scheduleRound();
   }
 
@@ -128,7 +134,8 @@ final class RequestDispatcher {
                   call, () -> confirmVersion(metadata.getVersion(), call, respond)));
     } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
       // A retry changes nothing, but must wait for the change that its first attempt made.
-      confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
+      QueueRecord queue = queues.requireQueue(request.getPutQueue().getName());
+      confirmVersion(queue.getSettingsVersion(), SettingsScope.getRange(queue), call, respond);
     } else if (request.hasTopic() && topics.getRequiredVersion(request.getTopic()) != 0) {
       confirmVersion(topics.getRequiredVersion(request.getTopic()), call, respond);
     } else {
@@ -152,17 +159,19 @@ final class RequestDispatcher {
   }
 
   private void confirmVersion(long version, Call call, Runnable onConfirmed) {
+    confirmVersion(version, ShardBarrier.ALL_KEYS, call, onConfirmed);
+  }
+
+  private void confirmVersion(long version, KeyRange range, Call call, Runnable onConfirmed) {
+    Consumer<String> onTimeout =
+        shard ->
+            call.fail(
+                FailureCode.OUTCOME_UNKNOWN,
+                "the change is recorded, and completes when %s confirms it".formatted(shard));
     rows.afterCommit(
         () ->
             heartbeats.runAfterPropagation(
-                () -> barrier.confirmVersion(version, onConfirmed, () -> failUnconfirmed(call))));
-  }
-
-  private void failUnconfirmed(Call call) {
-    call.fail(
-        FailureCode.OUTCOME_UNKNOWN,
-        "the change is recorded, and completes when %s confirms it"
-            .formatted(barrier.describePendingShard()));
+                () -> barrier.confirmVersion(version, range, onConfirmed, onTimeout)));
   }
 
   private ControllerResponse.Builder executeRequest(

@@ -205,7 +205,7 @@ final class ShardOperations {
         && leaderReport.getRoute().getReplicaIdsList().equals(shard.getTargetVoterIdsList());
   }
 
-  private boolean hasPendingCommand(int shardId) {
+  boolean hasPendingCommand(int shardId) {
     return getPendingCommand(shardId).getBodyCase() != ReplicaCommand.BodyCase.BODY_NOT_SET;
   }
 

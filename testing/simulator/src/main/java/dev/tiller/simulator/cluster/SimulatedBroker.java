@@ -137,6 +137,7 @@ public final class SimulatedBroker {
             createDiskThread(),
             createReadExecutor(),
             createBackupExecutor(),
+            process.createThread(LOOP_WAKEUP_NANOS),
             new Storage(),
             storage -> shared.backups(),
             scheduler.getRandom().split(),
