@@ -46,7 +46,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [lease-clock.md](lease-clock.md) | The lease clock |
 | [lease-storms.md](lease-storms.md) | Failover and expiry with 500,000 leases |
 | [load-verification.md](load-verification.md) | Verifying a benchmark by identity |
-| [loop-migration.md](loop-migration.md) | Moving a shard between event loops |
+| [loop-migration.md](loop-migration.md) | Balancing a broker's event loops |
 | [loop-pacing.md](loop-pacing.md) | Pacing event loops |
 | [lost-grants.md](lost-grants.md) | Revoking grants that a worker never received |
 | [main-job-results.md](main-job-results.md) | The main job against the baseline |

@@ -1,11 +1,29 @@
-# Moving a shard between event loops
+# Balancing a broker's event loops
 
-**Problem.** A shard keeps its loop until the process ends. At 240,000 commits/s, one broker's four loops used 66, 92, 92 and 27% of a core, so two
-saturated while another was nearly idle.
+## Problem
 
-**State.** `loop-migration.patch` applies to ca894159. It is an unfinished prototype: no result of its tests and no measurement of its effect is recorded.
+A shard kept its loop until the process ended, and a broker of 4 loops led about 3 busy shards. At 240,000 commits/s, one broker's loops used 66, 92, 92 and 27% of a
+core, so two saturated while another was nearly idle.
 
-**Design.** A shard's tasks go through a `ShardLoop`, whose owner can change. `LoopBalancer` samples the loops and `LoopPlanner` chooses a move. A leader keeps
-its term, stops its service, and starts another on the new loop once every entry of the old one is applied. A replica that is damaged or splitting does not move.
+## Options
 
-**What remains.** Run its tests and the simulator, measure the stall of a move and the loops' shares, and derive the number of shards per broker from the number of loops.
+| Option | Result |
+|---|---|
+| One equal shard per loop, cut by the declared rates | Held 240,000 commits/s in a prototype, but only with declared rates and a hand-set weight for the first stage. |
+| More loops than cores, so that the kernel balances them | Six loops on 4 cores were even (18 to 43% each), but waited for a core 41% of the time instead of 22%, and fell behind at 200,000 commits/s. One run each on a loaded machine. |
+| Move a running service to another thread | Not built. Its calls, connections, flows and memory all belong to its loop. |
+| Move only followers, which needs no restart | Not built. By the profile, the work that would move is 9% of the loops' time. |
+| **Migrate the replica, and restart its service in the same term** | Chosen. A split already restarts a service in this way. |
+
+## Design
+
+A shard's tasks go through its `ShardLoop`, whose owner can change. A leader stops its service, and starts another on the new loop once every entry of the
+old one is applied. Calls wait meanwhile, as they do during an election. A replica that is damaged or splitting does not move.
+
+A checkpoint must see every shard once. The first prototype checkpointed a shard as it left its loop, and repeated status queries that overlapped a migration.
+`ShardLoops.executeOnAllLoops` replaced both: it delays a visit of all loops until the running migration has ended.
+
+`LoopPlanner` weighs a shard by its share of its loop's operations times that loop's measured utilization, so an expensive stage or large bodies count in full.
+
+Migrations cannot balance three shards over four loops. The controller therefore divides the load by the loops that the brokers report: into two shards per loop in a
+cluster of up to 8 brokers, and one per loop beyond, where more shards would add to each worker's connections. The initial three shards per broker stay.

@@ -1,9 +1,9 @@
 package dev.tiller.cli.broker;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.config.SettingRanges;
+import dev.tiller.broker.config.SettingValidator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
@@ -27,7 +27,9 @@ final class SettingsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Map<String, ?> settings =
-        ranges ? SettingRanges.listRanges() : SettingOverrides.listSettings(BrokerSettings.DEFAULT);
+        ranges
+            ? SettingRanges.listRanges()
+            : SettingOverrides.listSettings(SettingValidator.parseSettings(Map.of()));
     PrintWriter output = spec.commandLine().getOut();
     if (json) {
       output.println(new ObjectMapper().writeValueAsString(settings));

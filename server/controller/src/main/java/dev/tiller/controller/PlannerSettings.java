@@ -3,7 +3,8 @@ package dev.tiller.controller;
 /**
  * Parameters of placement, repair, splitting and balancing.
  *
- * @param shardsPerBroker how many busy shards a broker should lead: one per event loop
+ * @param shardsPerBroker the initial shards of each broker, and the fewest busy ones that it should
+ *     lead
  * @param repairDelayMs a broker that is down this long has its replicas replaced
  * @param loadWindowMs how long an imbalance must last; the time constants of load averages are
  *     multiples of it

@@ -148,13 +148,11 @@ final class CheckpointScheduler {
     long relocationPosition = startPosition - getWalBytesLimit() - 2 * unappliedBytes;
     unappliedBytes = 0;
     awaitedLoopCount = host.loops.size();
-    for (ReplicaLoop loop : host.loops) {
-      loop.eventLoop.execute(
-          () -> {
-            UnappliedEntries unapplied = loop.shards.writeCheckpoints(relocationPosition);
-            eventLoop.execute(() -> onLoopCheckpointed(unapplied));
-          });
-    }
+    host.shardLoops.executeOnAllLoops(
+        loop -> {
+          UnappliedEntries unapplied = loop.shards.writeCheckpoints(relocationPosition);
+          eventLoop.execute(() -> onLoopCheckpointed(unapplied));
+        });
   }
 
   private void onLoopCheckpointed(UnappliedEntries unapplied) {

@@ -30,6 +30,7 @@ final class HostContext {
   final DiskMonitor disk;
   final BackPressure backPressure;
   final ShardDirectory directory;
+  final ShardLoops shardLoops;
   final SnapshotThrottle snapshotThrottle;
   final ReplicationMetrics metrics;
   final WaitLog waitLog;
@@ -66,6 +67,7 @@ final class HostContext {
             storage, environment.loops().get(0), () -> disk.getReserve() != DiskReserve.SUFFICIENT);
     backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
     directory = new ShardDirectory(environment.loops().size());
+    shardLoops = new ShardLoops(loops, directory);
     snapshotThrottle = new SnapshotThrottle(settings.snapshots());
     metrics = new ReplicationMetrics(environment.meterRegistry(), memory, disk, directory, storage);
     metrics.damagedWalBatches.increment(recovered.damagedBatchCount());
@@ -93,13 +95,13 @@ final class HostContext {
 
   /** Runs {@code task} on a shard's loop, assigning one if the shard has none. */
   void executeOnShardLoop(int shardId, int expectedLeaderId, Consumer<ReplicaLoop> task) {
-    ReplicaLoop loop = loops.get(directory.assignLoop(shardId, expectedLeaderId));
-    loop.eventLoop.execute(() -> task.accept(loop));
+    shardLoops.getOrAddLoop(shardId, expectedLeaderId).executeOnOwner(task);
   }
 
   /** Starts the periodic tasks, after every loop's start has been queued. */
   void startBackgroundTasks() {
     checkpoints.start();
+    new LoopBalancer(loops, shardLoops, settings.tickMs()).scheduleSampling();
     EventLoop eventLoop = environment.loops().get(0);
     new StoreScrubber(settings.scrub(), storage, metrics, eventLoop).startPass();
     new StoreRepairer(

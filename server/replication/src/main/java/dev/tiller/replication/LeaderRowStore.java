@@ -108,10 +108,11 @@ final class LeaderRowStore extends AbstractRowStore {
     this.replica = replica;
     this.term = term;
     node = replica.node;
-    loop = replica.shard.loop;
+    loop = replica.shard.loop.getOwner();
     host = loop.host;
     range = replica.rows.getRange();
-    damageHandler = replica::onUnreadableRows;
+    damageHandler =
+        damage -> replica.shard.loop.eventLoop.execute(() -> replica.onUnreadableRows(damage));
     sealDelay = new SealDelay(loop.eventLoop, this::scheduleSeal);
     updateDiskLimits();
     waits = loop.waits.openProbes(replica.shard.shardId);
@@ -139,7 +140,8 @@ final class LeaderRowStore extends AbstractRowStore {
 
   @Override
   protected @Nullable BufferedRow findOlderRow(SharedBuffer key) {
-    return replica.rows.buffers.findRow(key);
+    // After a migration, the replica belongs to another thread than its stopped service.
+    return isStopped ? null : replica.rows.buffers.findRow(key);
   }
 
   @Override
@@ -185,6 +187,9 @@ final class LeaderRowStore extends AbstractRowStore {
   @Override
   public void get(RowKey key, ReadCallback callback) {
     checkRouteKey(key.table(), key.routeKey());
+    if (isStopped) {
+      return;
+    }
     BufferedRow row = findRow(SharedBuffer.wrap(RowKeys.encodeToArray(key)), committedBatch);
     if (row != null) {
       callback.onRead(row.copyValue());
@@ -218,7 +223,7 @@ final class LeaderRowStore extends AbstractRowStore {
             callback.accept(result);
           }
         };
-    if (start.compareTo(end) >= 0) {
+    if (isStopped || start.compareTo(end) >= 0) {
       loop.eventLoop.execute(() -> guardedCallback.accept(new ScanResult(List.of(), null)));
       return;
     }
@@ -235,7 +240,7 @@ final class LeaderRowStore extends AbstractRowStore {
 
   @Override
   public double getWritePressure() {
-    if (replica.membershipDriver.isHandingOverUrgently()) {
+    if (isStopped || replica.membershipDriver.isHandingOverUrgently()) {
       return 1;
     }
     return Math.max(
@@ -426,6 +431,9 @@ final class LeaderRowStore extends AbstractRowStore {
 
   @Override
   public void stepDown(String reason) {
+    if (isStopped) {
+      return;
+    }
     LOG.error("The leader of shard {} steps down: {}", replica.shard.shardId, reason);
     isWritable = false;
     sealedBatches.clear();

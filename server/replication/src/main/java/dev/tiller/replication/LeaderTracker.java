@@ -49,6 +49,11 @@ final class LeaderTracker {
     }
   }
 
+  /** Callers wait for a restarted service as they do for that of a new leader. */
+  void onServiceRestart() {
+    electionEndMs = loop.getMonotonicMs() + MAX_ELECTION_MS;
+  }
+
   /** A leader that transfers its leadership redirects its callers itself. */
   void onLeadershipOffered() {
     previousLeaderId = RaftNode.NO_REPLICA;

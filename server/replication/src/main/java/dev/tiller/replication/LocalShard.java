@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class LocalShard {
   private static final Logger LOG = LoggerFactory.getLogger(LocalShard.class);
 
-  final ReplicaLoop loop;
+  final ShardLoop loop;
   final int shardId;
   final ShardLog log;
   private final HostContext host;
@@ -51,7 +51,7 @@ final class LocalShard {
   /** The last message that arrived while the shard's first checkpoint was being written. */
   private @Nullable RaftMessage deferredMessage;
 
-  LocalShard(ReplicaLoop loop, int shardId, ShardLog log) {
+  LocalShard(ShardLoop loop, int shardId, ShardLog log) {
     this.loop = loop;
     this.shardId = shardId;
     this.log = log;
@@ -342,13 +342,14 @@ final class LocalShard {
   }
 
   void sendMessage(int receiverId, PeerMessage.Builder message) {
-    loop.sendMessage(receiverId, new ShardMessage.Control(message.setShardId(shardId).build()));
+    loop.getOwner()
+        .sendMessage(receiverId, new ShardMessage.Control(message.setShardId(shardId).build()));
   }
 
   /** A learner is promoted once it reports its verification, so a restart must not undo that. */
   void sendMessage(int receiverId, RaftMessage message) {
     RaftMessage sent = log.hasStoredLoss() ? message.withVerification(Verification.EMPTY) : message;
-    loop.sendMessage(receiverId, new ShardMessage.Raft(shardId, sent));
+    loop.getOwner().sendMessage(receiverId, new ShardMessage.Raft(shardId, sent));
   }
 
   void onTick() {

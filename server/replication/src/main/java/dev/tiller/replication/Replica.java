@@ -62,7 +62,7 @@ final class Replica {
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;
   private final LeaderTracker leaderTracker;
-  private final ReplicaLoop loop;
+  private final ShardLoop loop;
   private final HostContext host;
   private final EntryPositions positions;
   private final LongConsumer releaseHandler = this::onEntryReleased;
@@ -71,6 +71,8 @@ final class Replica {
   private int publishedLeaderId;
   private long unreportedWriteSequence;
   private long pastOperationCount;
+  private long restartTerm;
+  private long restartIndex;
   private boolean isClosed;
 
   Replica(LocalShard shard, InitialState state, Verification verification, ProcessClaim claim) {
@@ -134,6 +136,23 @@ final class Replica {
     rows.close();
     node.close();
     repair.setDamaged(false);
+  }
+
+  boolean canMigrate() {
+    return rows.isPresent() && !repair.isDamaged() && (session == null || !session.isSplitting());
+  }
+
+  /**
+   * Stops the service, if it runs. {@link #advance} starts another in the same term once every
+   * entry of the stopped one is applied.
+   */
+  void restartService() {
+    if (session != null) {
+      restartTerm = session.getTerm();
+      stopSession();
+      restartIndex = node.getLastIndex();
+      leaderTracker.onServiceRestart();
+    }
   }
 
   @Nullable LeaderRowStore getSession() {
@@ -254,8 +273,10 @@ final class Replica {
     if (node.getLeaderId() == brokerId) {
       // The election may be too short for ElectionProbe's samples.
       long silenceMs = node.getLeaderSilenceTicks() * host.settings.tickMs();
-      loop.waits.recordWait(
-          Wait.Stage.ELECTION, shard.shardId, 0, loop.eventLoop.getMonotonicMs() - silenceMs);
+      loop.getOwner()
+          .waits
+          .recordWait(
+              Wait.Stage.ELECTION, shard.shardId, 0, loop.eventLoop.getMonotonicMs() - silenceMs);
       onPeerReset(brokerId);
     }
   }
@@ -347,7 +368,8 @@ final class Replica {
       deferredAppends.stopDeferring();
     }
     leaderTracker.updateLeader();
-    long servingTerm = repair.getServingTerm();
+    boolean isRestarting = node.getTerm() == restartTerm && node.getAppliedIndex() < restartIndex;
+    long servingTerm = isRestarting ? 0 : repair.getServingTerm();
     if (session != null && session.getTerm() != servingTerm) {
       stopSession();
     }
@@ -493,13 +515,13 @@ final class Replica {
 
     @Override
     public void persistTerm(long term, long writeSequence) {
-      loop.trackWrite(shard.log.appendTerm(term), Replica.this, writeSequence);
+      loop.getOwner().trackWrite(shard.log.appendTerm(term), Replica.this, writeSequence);
     }
 
     @Override
     public void persistEntry(Entry entry, long writeSequence) {
       long position = shard.log.appendEntry(entry, node.getAppliedIndex());
-      loop.trackWrite(position, Replica.this, writeSequence);
+      loop.getOwner().trackWrite(position, Replica.this, writeSequence);
       if (session == null) {
         host.disk.recordAdmission(entry.getSizeBytes());
       }

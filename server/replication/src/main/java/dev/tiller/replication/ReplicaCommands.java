@@ -82,17 +82,21 @@ final class ReplicaCommands implements ReplicaManager {
 
   @Override
   public CompletableFuture<List<ReplicaStatus>> listReplicas() {
+    List<CompletableFuture<List<ReplicaStatus>>> statusesByLoop = new ArrayList<>();
     CompletableFuture<List<ReplicaStatus>> result = CompletableFuture.completedFuture(List.of());
-    for (ReplicaLoop loop : host.loops) {
+    while (statusesByLoop.size() < host.loops.size()) {
       CompletableFuture<List<ReplicaStatus>> statuses = new CompletableFuture<>();
-      loop.eventLoop.execute(
-          () ->
-              statuses.complete(
-                  loop.shards.listReplicas().stream()
-                      .map(ReplicaStatuses::describeReplica)
-                      .toList()));
+      statusesByLoop.add(statuses);
       result = result.thenCombine(statuses, ReplicaCommands::mergeStatuses);
     }
+    host.shardLoops.executeOnAllLoops(
+        loop ->
+            statusesByLoop
+                .get(host.loops.indexOf(loop))
+                .complete(
+                    loop.shards.listReplicas().stream()
+                        .map(ReplicaStatuses::describeReplica)
+                        .toList()));
     return result;
   }
 
@@ -126,9 +130,9 @@ final class ReplicaCommands implements ReplicaManager {
   public CompletableFuture<Boolean> removeReplica(
       int shardId, long membershipIndex, Map<Integer, Long> memberStartKeys) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    ReplicaLoop loop = host.loops.get(host.directory.getLoopIndex(shardId));
-    loop.eventLoop.execute(
-        () -> {
+    host.shardLoops.executeWithoutAssigning(
+        shardId,
+        loop -> {
           LocalShard shard = loop.shards.findShard(shardId);
           if (shard == null || shard.removeReplica(membershipIndex, memberStartKeys)) {
             host.storage.getWriter().flushStore(() -> result.complete(true));
@@ -198,9 +202,9 @@ final class ReplicaCommands implements ReplicaManager {
   private <T> CompletableFuture<T> startCommand(
       int shardId, T resultWithoutReplica, BiConsumer<Replica, CompletableFuture<T>> command) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    ReplicaLoop loop = host.loops.get(host.directory.getLoopIndex(shardId));
-    loop.eventLoop.execute(
-        () -> {
+    host.shardLoops.executeWithoutAssigning(
+        shardId,
+        loop -> {
           Replica replica = loop.shards.findReplica(shardId);
           if (replica == null) {
             result.complete(resultWithoutReplica);

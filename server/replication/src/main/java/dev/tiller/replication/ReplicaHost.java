@@ -75,9 +75,18 @@ public final class ReplicaHost implements AutoCloseable {
     return localRecords;
   }
 
-  /** Returns a shard's loop. It is constant from the moment that the shard has a replica here. */
+  /** Returns a shard's loop, which changes if the shard migrates. */
   public EventLoop getLoop(int shardId) {
     return getReplicaLoop(shardId).eventLoop;
+  }
+
+  /**
+   * Moves a replica to the loop with {@code loopIndex}, asynchronously. A leader keeps its term and
+   * restarts its service. Does nothing if the replica has no rows, is damaged or is splitting, or
+   * if another shard is migrating.
+   */
+  public void migrateShard(int shardId, int loopIndex) {
+    host.shardLoops.migrateShard(shardId, loopIndex);
   }
 
   /** Returns the loop that most messages from a peer's loop are for. */
@@ -178,9 +187,7 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   private void runOnReplicas(Consumer<Replica> action) {
-    for (ReplicaLoop loop : host.loops) {
-      loop.eventLoop.execute(() -> loop.shards.listReplicas().forEach(action));
-    }
+    host.shardLoops.executeOnAllLoops(loop -> loop.shards.listReplicas().forEach(action));
   }
 
   private ReplicaLoop getReplicaLoop(int shardId) {

@@ -17,6 +17,7 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,8 +29,11 @@ import java.util.random.RandomGenerator;
  * loop unless a method says otherwise.
  */
 final class ReplicaLoop {
-  private record PendingWrite(
+  record PendingWrite(
       long position, Replica replica, long writeSequence, long tick, long startMs) {}
+
+  /** A replica between two loops, with its writes that are not yet reported as durable. */
+  record DetachedReplica(Replica replica, List<PendingWrite> writes) {}
 
   /** The interval at which a loop transfers its leaderships while the store is stalled. */
   private static final int STALL_TRANSFER_INTERVAL_MS = 5000;
@@ -182,6 +186,44 @@ final class ReplicaLoop {
         new PendingWrite(position, replica, writeSequence, tickCount, eventLoop.getMonotonicMs()));
   }
 
+  /** Ends this loop's ownership of a replica whose service is stopped. */
+  DetachedReplica detachReplica(Replica replica) {
+    shards.detachShard(replica.shard);
+    outbox.sendFrames();
+    List<PendingWrite> writes =
+        pendingWrites.stream().filter(write -> write.replica().shard == replica.shard).toList();
+    pendingWrites.removeIf(write -> write.replica().shard == replica.shard);
+    replica.shard.loop.clearOwner();
+    return new DetachedReplica(replica, writes);
+  }
+
+  /** The replica's pending writes are reported with this loop's next flush or tick. */
+  void attachReplica(DetachedReplica detached) {
+    Replica replica = detached.replica();
+    replica.shard.loop.setOwner(this);
+    shards.attachShard(replica.shard);
+    List<PendingWrite> writes = new ArrayList<>(pendingWrites);
+    for (PendingWrite write : detached.writes()) {
+      writes.add(
+          new PendingWrite(
+              write.position(),
+              write.replica(),
+              write.writeSequence(),
+              tickCount,
+              write.startMs()));
+    }
+    writes.sort(Comparator.comparingLong(PendingWrite::position));
+    pendingWrites.clear();
+    pendingWrites.addAll(writes);
+    unreplicatedPosition =
+        Math.min(
+            unreplicatedPosition,
+            Math.min(
+                replica.getUnreplicatedPosition(), replica.snapshotSenders.getNeededPosition()));
+    reportFlushes();
+    replica.advance();
+  }
+
   /** Continues what {@link BackPressure#shouldPauseReplication} has paused. */
   void resumeReplication() {
     reportFlushes();
@@ -198,7 +240,15 @@ final class ReplicaLoop {
     }
     for (int index = 0; index < messages.size(); index++) {
       ShardMessage message = messages.get(index);
-      LocalShard shard = shards.getOrAddShard(message.shardId());
+      LocalShard shard = shards.findShard(message.shardId());
+      if (shard == null) {
+        ShardLoop shardLoop = host.shardLoops.getOrAddLoop(message.shardId(), senderId);
+        if (!shardLoop.isOwnedBy(this)) {
+          forwardMessage(senderId, message, frame, shardLoop);
+          continue;
+        }
+        shard = shards.getOrAddShard(message.shardId());
+      }
       try {
         if (message instanceof ShardMessage.Raft raft) {
           shard.onRaftMessage(raft.message());
@@ -211,6 +261,21 @@ final class ReplicaLoop {
             "shard " + shard.shardId + " has malformed data", exception);
       }
     }
+  }
+
+  /** Passes on a message whose shard has migrated since the message was dispatched. */
+  private static void forwardMessage(
+      int senderId, ShardMessage message, PeerFrame frame, ShardLoop shardLoop) {
+    if (message instanceof ShardMessage.Raft raft) {
+      raft.message().retainPayloads();
+    }
+    shardLoop.executeOnOwner(
+        owner -> {
+          owner.onPeerMessages(senderId, List.of(message), frame);
+          if (message instanceof ShardMessage.Raft raft) {
+            raft.message().releasePayloads();
+          }
+        });
   }
 
   private void startWaitSampling() {

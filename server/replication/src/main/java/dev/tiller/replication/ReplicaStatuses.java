@@ -66,7 +66,7 @@ final class ReplicaStatuses {
     if (session != null && session.isRolledBack()) {
       return Stall.ROLLED_BACK;
     }
-    WaitSampler waits = leader.shard.loop.waits;
+    WaitSampler waits = leader.shard.loop.getOwner().waits;
     if (waits.getRecentWaitMs(Wait.Stage.READ, WaitSampler.NO_SHARD) >= MIN_STALL_MS) {
       return Stall.READ;
     }

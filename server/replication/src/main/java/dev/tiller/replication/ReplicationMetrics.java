@@ -20,6 +20,7 @@ final class ReplicationMetrics {
   final Counter checkpointBytes;
   final Counter logReads;
   final Counter relocations;
+  final Counter loopMigrations;
   final Counter snapshotBytes;
   final Counter installedSnapshots;
   final Counter abortedSnapshots;
@@ -49,6 +50,7 @@ final class ReplicationMetrics {
     checkpointBytes = registry.counter(PREFIX + "checkpoint.bytes");
     logReads = registry.counter(PREFIX + "log.reads");
     relocations = registry.counter(PREFIX + "log.relocations");
+    loopMigrations = registry.counter(PREFIX + "loop.migrations");
     snapshotBytes = registry.counter(PREFIX + "snapshot.bytes");
     installedSnapshots = registry.counter(PREFIX + "snapshots.installed");
     abortedSnapshots = registry.counter(PREFIX + "snapshots.aborted");

@@ -15,13 +15,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What all loops of a broker know about its shards: each one's loop, which never changes while the
- * process runs, its route, and which route keys are in use. Rows carry no shard ID, so two local
- * replicas must never hold overlapping ranges. Thread-safe.
+ * What all loops of a broker know about its shards: each one's loop, its route, and which route
+ * keys are in use. Rows carry no shard ID, so two local replicas must never hold overlapping
+ * ranges. Thread-safe.
  */
 final class ShardDirectory {
   private static final class Entry {
-    final int loopIndex;
+    volatile int loopIndex;
     volatile int leaderId;
     volatile @Nullable ShardRoute route;
     volatile boolean isRemoved;
@@ -60,6 +60,10 @@ final class ShardDirectory {
   int assignLoop(int shardId, int expectedLeaderId) {
     Entry entry = entries.get(shardId);
     return (entry != null ? entry : addEntry(shardId, expectedLeaderId)).loopIndex;
+  }
+
+  void setLoopIndex(int shardId, int loopIndex) {
+    getEntry(shardId).loopIndex = loopIndex;
   }
 
   synchronized void setShardLoads(List<ShardLoad> loads) {

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.log.ShardLog;
@@ -77,11 +78,25 @@ final class ShardTable {
     return total;
   }
 
+  void detachShard(LocalShard shard) {
+    shards.remove(shard.shardId);
+  }
+
+  void attachShard(LocalShard shard) {
+    shards.put(shard.shardId, shard);
+  }
+
   private LocalShard addShard(int shardId, HardState hardState, EntryPositions positions) {
+    ShardLoop shardLoop = loop.host.shardLoops.getOrAddLoop(shardId, RaftNode.NO_REPLICA);
     ShardLog log =
         new ShardLog(
-            shardId, loop.host.storage, loop.appender, loop.eventLoop, hardState, positions);
-    LocalShard shard = new LocalShard(loop, shardId, log);
+            shardId,
+            loop.host.storage,
+            () -> shardLoop.getOwner().appender,
+            shardLoop.eventLoop,
+            hardState,
+            positions);
+    LocalShard shard = new LocalShard(shardLoop, shardId, log);
     log.setDamageHandler(new LogRepair(shard)::onDamagedEntry);
     shards.put(shardId, shard);
     return shard;

@@ -225,7 +225,7 @@ final class SnapshotSender {
   }
 
   private SnapshotSource createSource() {
-    ReplicaLoop loop = replica.shard.loop;
+    ShardLoop loop = replica.shard.loop;
     SnapshotSource.Limits limits =
         new SnapshotSource.Limits(
             host.settings.snapshots().chunkBytes(),

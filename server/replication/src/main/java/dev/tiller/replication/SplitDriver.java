@@ -25,7 +25,7 @@ final class SplitDriver {
       long expectedEndKey, int firstChildShardId, CompletableFuture<SplitResult> result) {}
 
   private final Replica replica;
-  private final ReplicaLoop loop;
+  private final ShardLoop loop;
   private @Nullable Attempt lastAttempt;
 
   SplitDriver(Replica replica) {
@@ -112,7 +112,9 @@ final class SplitDriver {
   }
 
   private void refuseSplit(Attempt attempt, SplitResult result, String reason) {
-    loop.waits.recordIncident(Incident.Kind.REFUSED_SPLIT, replica.shard.shardId, reason);
+    loop.getOwner()
+        .waits
+        .recordIncident(Incident.Kind.REFUSED_SPLIT, replica.shard.shardId, reason);
     attempt.result().complete(result);
   }
 }

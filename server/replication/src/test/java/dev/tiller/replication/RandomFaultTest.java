@@ -78,6 +78,21 @@ class RandomFaultTest {
         });
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void acknowledgedWritesSurviveMigrationsBetweenLoops(long seed) {
+    cluster = new TestCluster(seed, BROKER_COUNT, 3);
+    runFaults(
+        ignored -> {
+          for (TestBroker broker : cluster.listRunningBrokers()) {
+            cluster.startIncrement(random.nextInt(TestCluster.KEY_COUNT));
+            cluster.advanceMs(random.nextInt(3));
+            int shardId = random.nextInt(TestCluster.SHARD_ID, nextShardId);
+            broker.host.migrateShard(shardId, random.nextInt(2));
+          }
+        });
+  }
+
   private void runFaults(Consumer<TestBroker> additionalFault) {
     random = cluster.random;
     cluster.lossProbability = random.nextInt(3) * 0.02;

@@ -23,7 +23,7 @@ public final class SettingValidator {
   }
 
   /**
-   * Returns the default settings with {@code overrides} applied.
+   * Returns this machine's default settings with {@code overrides} applied.
    *
    * @throws IllegalArgumentException if a name is unknown or a value is invalid
    */
@@ -32,7 +32,10 @@ public final class SettingValidator {
         .forEach(
             (name, range) -> checkRange(name, overrides.getOrDefault(name, "").strip(), range));
     BrokerSettings settings =
-        SettingOverrides.applyOverrides(BrokerSettings.class, BrokerSettings.DEFAULT, overrides);
+        SettingOverrides.applyOverrides(
+            BrokerSettings.class,
+            BrokerSettings.DEFAULT,
+            MachineDefaults.forThisProcess().addDefaults(overrides));
     new SettingValidator(settings).checkRelations();
     return settings;
   }

@@ -18,7 +18,7 @@ final class AdvancePlanner {
   /**
    * Lower than the limit of splits by load, which the shards of deleted queues must not prevent.
    */
-  private static final int MAX_SHARDS_PER_LOOP = 8;
+  private static final int MAX_SHARD_COUNT_FACTOR = 8;
 
   /** A shard is split from 1.3 parts, well below the 1.5 at which its load would split it. */
   private static final double PART_COUNT_BIAS = 0.2;
@@ -42,11 +42,12 @@ final class AdvancePlanner {
     settings = projection.getSettings();
   }
 
-  /** Divides shards into parts that each have an event loop's share of all expected rates. */
+  /** Divides shards into parts that each have an equal share of all expected rates. */
   void planSplits() {
-    int loopCount = projection.getEligibleBrokers().size() * settings.shardsPerBroker();
-    double partRate = Math.max(settings.expectedSendsPerShard(), rates.getTotalRate() / loopCount);
-    int spareShardCount = MAX_SHARDS_PER_LOOP * loopCount - projection.getMaxShardCount();
+    int busyShardCount = BusyShardCount.computeCount(projection.getEligibleBrokers(), settings);
+    double partRate =
+        Math.max(settings.expectedSendsPerShard(), rates.getTotalRate() / busyShardCount);
+    int spareShardCount = MAX_SHARD_COUNT_FACTOR * busyShardCount - projection.getMaxShardCount();
     for (ProjectedShard shard : projection.getShards()) {
       long neededCount = Math.round(shard.expectedSendsPerS / partRate + PART_COUNT_BIAS);
       int partCount =

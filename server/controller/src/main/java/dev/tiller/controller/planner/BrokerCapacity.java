@@ -10,16 +10,18 @@ import java.util.Map;
  * @param stalled a measurement of the last 2 s shows a stall, even if it leads nothing
  * @param utilizationsByShard for each of its replicas, the utilization of the replica's event loop
  * @param minUtilization that of its least busy loop
+ * @param loopCount the number of its event loops, or 0 if it is unknown
  */
 public record BrokerCapacity(
     double relativeLoad,
     boolean exceeded,
     boolean stalled,
     Map<Integer, Double> utilizationsByShard,
-    double minUtilization) {
+    double minUtilization,
+    int loopCount) {
   /** The capacity of a broker that has not been measured. */
   public static final BrokerCapacity UNKNOWN =
-      new BrokerCapacity(Double.POSITIVE_INFINITY, false, false, Map.of(), 0);
+      new BrokerCapacity(Double.POSITIVE_INFINITY, false, false, Map.of(), 0, 0);
 
   /** A loop above this utilization is full. */
   public static final double FULL_UTILIZATION = 0.9;

@@ -11,11 +11,11 @@ import java.util.function.ToDoubleFunction;
  * only as far as it must.
  */
 final class SplitPlanner {
-  /** A shard above this multiple of an event loop's fair share of the load is split. */
-  private static final double MAX_SHARE_OF_LOOP = 1.5;
+  /** A shard above this multiple of a busy shard's fair share of the load is split. */
+  private static final double MAX_SHARE_FACTOR = 1.5;
 
   /**
-   * Splitting by load ends at this multiple of the initial shard count, however the load shifts.
+   * Splitting by load ends at this multiple of {@link #busyShardCount}, however the load shifts.
    */
   private static final int MAX_LOAD_SPLIT_FACTOR = 12;
 
@@ -29,7 +29,7 @@ final class SplitPlanner {
   private final PlannerSettings settings;
 
   /** The number of shards that keeps every event loop of the cluster busy. */
-  private final int loopCount;
+  private final int busyShardCount;
 
   private final double maxLoad;
   private final double maxOfferedLoad;
@@ -37,7 +37,7 @@ final class SplitPlanner {
   SplitPlanner(Projection projection) {
     this.projection = projection;
     settings = projection.getSettings();
-    loopCount = projection.getEligibleBrokers().size() * settings.shardsPerBroker();
+    busyShardCount = BusyShardCount.computeCount(projection.getEligibleBrokers(), settings);
     maxLoad = computeMaxLoad(ShardView::operationsPerS);
     maxOfferedLoad = Math.max(maxLoad, computeMaxLoad(ShardView::offeredOperationsPerS));
   }
@@ -117,28 +117,29 @@ final class SplitPlanner {
     return settings.loadWindowMs() / (isOverloaded(view) && exceedsBursts(view) ? 2 : 1);
   }
 
-  /** Plans parts that each have about an event loop's share of the offered load. */
+  /** Plans parts that each have about a busy shard's share of the offered load. */
   private void planSplitByLoad(ProjectedShard shard, String reason) {
     ShardView view = shard.view;
     double multipleOfMax =
         isOverloaded(view)
             ? view.offeredOperationsPerS() / maxOfferedLoad
             : view.currentOperationsPerS() / maxLoad;
-    long partCount = Math.max(2, Math.round(MAX_SHARE_OF_LOOP * multipleOfMax));
+    long partCount = Math.max(2, Math.round(MAX_SHARE_FACTOR * multipleOfMax));
     int maxPartCount = Math.min(MAX_LOAD_PART_COUNT, getSpareShardCount() + 1);
     projection.planSplit(
         shard, new SplitPoint.ByLoad((int) Math.min(partCount, maxPartCount)), reason);
   }
 
-  /** Returns the load, by one measure, above which a shard is too large for one event loop. */
+  /** Returns the load, by one measure, above which a shard is too busy. */
   private double computeMaxLoad(ToDoubleFunction<ShardView> loadFunction) {
     double totalLoad =
         projection.getShards().stream().map(shard -> shard.view).mapToDouble(loadFunction).sum();
-    return Math.max(settings.minSplitOperationsPerS(), MAX_SHARE_OF_LOOP * totalLoad / loopCount);
+    return Math.max(
+        settings.minSplitOperationsPerS(), MAX_SHARE_FACTOR * totalLoad / busyShardCount);
   }
 
   private int getSpareShardCount() {
-    return MAX_LOAD_SPLIT_FACTOR * loopCount + 1 - projection.getMaxShardCount();
+    return MAX_LOAD_SPLIT_FACTOR * busyShardCount + 1 - projection.getMaxShardCount();
   }
 
   /** Followers may lag, because overload can be the cause, but their brokers must be running. */

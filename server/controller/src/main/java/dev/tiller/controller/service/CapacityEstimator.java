@@ -192,7 +192,8 @@ final class CapacityEstimator {
         estimate.exceeded,
         estimate.stalled,
         utilizationsByShard,
-        Collections.min(utilizations));
+        Collections.min(utilizations),
+        utilizations.size());
   }
 
   /** Returns whether a broker has a full loop, leads enough to be the cause, and is not stalled. */

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,10 @@ public final class ShardLog {
 
   private final int shardId;
   private final OpenStorage storage;
-  private final WalAppender appender;
+
+  /** Supplies the appender of the loop that owns the shard. */
+  private final Supplier<WalAppender> appender;
+
   private final Executor loop;
   private final EntryPositions positions;
   private HardState hardState;
@@ -42,7 +46,7 @@ public final class ShardLog {
   public ShardLog(
       int shardId,
       OpenStorage storage,
-      WalAppender appender,
+      Supplier<WalAppender> appender,
       Executor loop,
       HardState hardState,
       EntryPositions positions) {
@@ -66,7 +70,7 @@ public final class ShardLog {
   /** Writes the current term and returns the record's position. */
   public long appendTerm(long term) {
     hardState = hardState.toBuilder().setTerm(term).build();
-    return appender.append(WalRecord.newBuilder().setShardId(shardId).setTerm(term).build());
+    return appender.get().append(WalRecord.newBuilder().setShardId(shardId).setTerm(term).build());
   }
 
   /** Writes an entry and returns the record's position. */
@@ -203,7 +207,7 @@ public final class ShardLog {
 
   private long appendRecord(int entryField, Entry entry, long appliedIndex) {
     return EntryRecords.appendRecord(
-        appender, shardId, hardState.getGeneration(), appliedIndex, entryField, entry);
+        appender.get(), shardId, hardState.getGeneration(), appliedIndex, entryField, entry);
   }
 
   /** Returns a prefix of the records that precede any damage, or throws if there is none. */

@@ -32,6 +32,7 @@ enum Fault {
   SPLIT,
   MOVE,
   LEADER_TRANSFER,
+  LOOP_MIGRATION,
   JOIN,
   DRAIN
 }

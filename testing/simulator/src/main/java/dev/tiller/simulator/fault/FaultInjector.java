@@ -208,6 +208,7 @@ public final class FaultInjector {
       case SPLIT -> operator.splitShard();
       case MOVE -> operator.moveReplica();
       case LEADER_TRANSFER -> operator.transferLeadership();
+      case LOOP_MIGRATION -> new LoopMigrations(cluster).migrateShards(durationMs);
       case JOIN -> operator.addBroker();
       case DRAIN -> operator.drainOrRemoveBroker();
     }

@@ -1,5 +1,6 @@
 package dev.tiller.simulator.fleet;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -14,10 +15,14 @@ public record BrokerActivity(
     String host,
     double speed,
     double cpuUtilization,
-    double busiestLoopUtilization,
+    List<Double> loopUtilizations,
     double diskUtilization,
     List<Integer> ledShardIds,
     Map<String, Double> counts) {
+
+  public double busiestLoopUtilization() {
+    return Collections.max(loopUtilizations);
+  }
 
   public double getCount(String counterName) {
     return counts.getOrDefault(counterName, 0.0);

@@ -57,16 +57,16 @@ record FleetBroker(SimulatedBroker machine, double speed, Hardware hardware, Met
     Map<String, Double> increases = new TreeMap<>(end.counts());
     increases.replaceAll((name, count) -> count - start.counts().getOrDefault(name, 0.0));
     increases.values().removeIf(increase -> increase == 0);
-    long busiestLoopNanos =
+    List<Double> loopUtilizations =
         IntStream.range(0, end.loopNanos().size())
             .mapToLong(index -> end.loopNanos().get(index) - start.loopNanos().get(index))
-            .max()
-            .orElseThrow();
+            .mapToObj(busyNanos -> busyNanos / elapsedNanos)
+            .toList();
     return new BrokerActivity(
         machine.toString(),
         speed,
         (end.cpuNanos() - start.cpuNanos()) / elapsedNanos,
-        busiestLoopNanos / elapsedNanos,
+        loopUtilizations,
         (end.diskNanos() - start.diskNanos()) / elapsedNanos,
         listLedShardIds(start),
         increases);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingOverrides;
+import dev.tiller.broker.config.SettingValidator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,14 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingValidationTest {
+  private static final BrokerSettings DEFAULT_SETTINGS = SettingValidator.parseSettings(Map.of());
   private static final Map<String, Object> DEFAULTS =
-      SettingOverrides.listSettings(BrokerSettings.DEFAULT);
+      SettingOverrides.listSettings(DEFAULT_SETTINGS);
 
   @Test
   void everyNumericSettingHasRangeThatIncludesItsDefault() {
     DEFAULTS.forEach(
         (name, value) -> {
-          assertThat(parseSetting(name, value.toString())).isEqualTo(BrokerSettings.DEFAULT);
+          assertThat(parseSetting(name, value.toString())).isEqualTo(DEFAULT_SETTINGS);
           if (value instanceof Number) {
             for (String invalid : List.of("-1", Long.toString(Long.MAX_VALUE))) {
               assertThatThrownBy(() -> parseSetting(name, invalid))

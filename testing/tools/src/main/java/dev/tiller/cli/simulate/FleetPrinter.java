@@ -78,7 +78,7 @@ record FleetPrinter(FleetSimulation.Result result, List<String> counterNames, Pr
               broker.host(),
               "%.2f".formatted(broker.speed()),
               100 * broker.cpuUtilization(),
-              100 * broker.busiestLoopUtilization(),
+              broker.loopUtilizations().stream().map(value -> Math.round(100 * value)).toList(),
               100 * broker.diskUtilization(),
               broker.getCount(FleetActivity.COMMITTED_MESSAGES) / activity.seconds(),
               broker.ledShardIds()),
