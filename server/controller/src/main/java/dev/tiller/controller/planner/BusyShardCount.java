@@ -13,19 +13,20 @@ final class BusyShardCount {
 
   private BusyShardCount() {}
 
-  /**
-   * Returns one shard per event loop, and at least {@link PlannerSettings#shardsPerBroker} per
-   * broker. A small cluster gets two per loop, which migrations can balance although they are
-   * unequal.
-   */
   static int computeCount(Collection<ProjectedBroker> brokers, PlannerSettings settings) {
-    int shardCount = 0;
-    for (ProjectedBroker broker : brokers) {
-      int loopCount = broker.view.capacity().loopCount();
-      boolean isFine =
-          brokers.size() <= MAX_FINE_SPLIT_BROKERS && loopCount >= MIN_FINE_SPLIT_LOOPS;
-      shardCount += Math.max(settings.shardsPerBroker(), isFine ? 2 * loopCount : loopCount);
-    }
-    return shardCount;
+    return brokers.stream()
+        .mapToInt(
+            broker ->
+                computeCountPerBroker(brokers.size(), broker.view.capacity().loopCount(), settings))
+        .sum();
+  }
+
+  /**
+   * Returns one shard per event loop, and at least {@link PlannerSettings#shardsPerBroker}. A small
+   * cluster gets two per loop, which migrations can balance although they are unequal.
+   */
+  static int computeCountPerBroker(int brokerCount, int loopCount, PlannerSettings settings) {
+    boolean isFine = brokerCount <= MAX_FINE_SPLIT_BROKERS && loopCount >= MIN_FINE_SPLIT_LOOPS;
+    return Math.max(settings.shardsPerBroker(), isFine ? 2 * loopCount : loopCount);
   }
 }
