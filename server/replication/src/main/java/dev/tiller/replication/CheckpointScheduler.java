@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import dev.tiller.replication.store.CheckpointWriter;
 import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.replication.store.SegmentCollector;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.EventLoop;
@@ -26,6 +27,7 @@ final class CheckpointScheduler {
   private final HostContext host;
   private final EventLoop eventLoop;
   private final WriteAheadLog wal;
+  private final SegmentCollector collector;
   private final ReplicationSettings.Checkpoints limits;
 
   /** Also true until the start: a checkpoint that missed a loop would release its entries. */
@@ -52,6 +54,9 @@ final class CheckpointScheduler {
     eventLoop = host.environment.loops().get(0);
     wal = host.storage.getWal();
     limits = host.settings.checkpoints();
+    collector =
+        new SegmentCollector(
+            host.storage, host.disk, eventLoop, host.metrics.copiedValueBytes, limits.intervalMs());
   }
 
   /** Starts scheduling, from any thread, after every loop's start has been queued. */
@@ -105,6 +110,9 @@ final class CheckpointScheduler {
       host.disk.reclaimStore();
     }
     checkBufferSize();
+    if (!isRunning.get()) {
+      collector.sweepIfDue();
+    }
     recordPosition(recentPositions, durablePosition, getRetentionMs() / host.settings.tickMs());
     recordPosition(catchUpPositions, durablePosition, host.settings.raft().electionTicks());
     catchUpPosition = catchUpPositions.firstLong();
@@ -176,6 +184,8 @@ final class CheckpointScheduler {
     releasablePosition = Math.max(releasablePosition, neededPosition);
     host.metrics.checkpoints.increment();
     stallMs = 0;
+    collector.onCheckpointDurable(releasablePosition);
+    collector.sweepIfDue();
     isRunning.set(false);
     releaseWal();
     checkBufferSize();

@@ -62,6 +62,8 @@ final class HostContext {
             memory,
             () -> loops.stream().mapToLong(ReplicaLoop::getUnappliedBytes).sum(),
             settings.disk().reserveBytes());
+    memory.setReferencePolicy(
+        new LiveReferencePolicy(storage, disk, settings.checkpoints().bufferBytes()));
     cutSnapshots =
         new CutSnapshots(
             storage, environment.loops().get(0), () -> disk.getReserve() != DiskReserve.SUFFICIENT);

@@ -195,6 +195,15 @@ final class LeaderRowStore extends AbstractRowStore {
       callback.onRead(row.copyValue());
       return;
     }
+    if (RowKey.isListTable(key.table())) {
+      scan(
+          key,
+          key.getSuccessor(),
+          1,
+          1,
+          page -> callback.onRead(page.rows().isEmpty() ? null : page.rows().get(0).value()));
+      return;
+    }
     loop.readRow(
         key,
         value -> {
@@ -227,8 +236,12 @@ final class LeaderRowStore extends AbstractRowStore {
       loop.eventLoop.execute(() -> guardedCallback.accept(new ScanResult(List.of(), null)));
       return;
     }
-    long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
-    replica.rows.committedEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
+    if (RowKey.isListTable(from.table())) {
+      replica.rows.committedEntries.applyListMutations();
+    } else {
+      long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
+      replica.rows.committedEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
+    }
     PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
     loop.submitScan(scan, guardedCallback, damageHandler);
   }

@@ -452,7 +452,9 @@ final class Replica {
       }
     }
     long nowMs = loop.eventLoop.getMonotonicMs();
-    Split split = rows.committedEntries.addEntry(entry.index(), entry.payload(), nowMs);
+    Split split =
+        rows.committedEntries.addEntry(
+            entry.index(), entry.payload(), positions.getLocation(entry.index()), nowMs);
     deferredAppends.restartCommitWait(nowMs);
     if (session != null && session.getTerm() == entry.term()) {
       session.onEntryApplied(entry.index());

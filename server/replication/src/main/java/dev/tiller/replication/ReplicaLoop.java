@@ -153,7 +153,12 @@ final class ReplicaLoop {
   void submitScan(
       PageScan scan, Consumer<ScanResult> callback, Consumer<CorruptionException> onDamage) {
     Runnable onProgress = readStalls.createProgressListener();
-    submitRead(() -> scan.readPage(host.storage.getStore(), onProgress), callback, onDamage);
+    submitRead(
+        () ->
+            scan.readPage(
+                host.storage.getStore(), host.storage.getStore().getValueReader(), onProgress),
+        callback,
+        onDamage);
   }
 
   /** Runs a leader's {@code read} off the loop. If it hangs, the loop transfers its leaderships. */

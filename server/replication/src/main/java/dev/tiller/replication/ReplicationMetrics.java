@@ -18,6 +18,7 @@ final class ReplicationMetrics {
   final Counter droppedMessages;
   final Counter checkpoints;
   final Counter checkpointBytes;
+  final Counter copiedValueBytes;
   final Counter logReads;
   final Counter relocations;
   final Counter loopMigrations;
@@ -48,6 +49,7 @@ final class ReplicationMetrics {
     droppedMessages = registry.counter(PREFIX + "messages.dropped");
     checkpoints = registry.counter(PREFIX + "checkpoints");
     checkpointBytes = registry.counter(PREFIX + "checkpoint.bytes");
+    copiedValueBytes = registry.counter(PREFIX + "wal.copied.bytes");
     logReads = registry.counter(PREFIX + "log.reads");
     relocations = registry.counter(PREFIX + "log.relocations");
     loopMigrations = registry.counter(PREFIX + "loop.migrations");
@@ -67,6 +69,10 @@ final class ReplicationMetrics {
     registry.gauge(PREFIX + "stores.damaged", storage, open -> open.getStore().isDamaged() ? 1 : 0);
     registry.gauge(
         PREFIX + "stores.quarantined", storage, open -> open.getSource().countQuarantinedStores());
+    registry.gauge(
+        PREFIX + "wal.archived.bytes",
+        storage,
+        open -> (double) open.getWal().getUsage().archivedBytes());
     registry.gauge(PREFIX + "buffer.bytes", memory, BufferMemory::getTotalBytes);
     registry.gauge(PREFIX + "held.bytes", memory, BufferMemory::getHeldBytes);
     registry.gauge("tiller.disk.free.bytes", disk, DiskMonitor::getFreeBytes);

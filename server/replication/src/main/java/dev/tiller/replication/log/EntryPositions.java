@@ -1,5 +1,6 @@
 package dev.tiller.replication.log;
 
+import dev.tiller.replication.rows.PayloadLocation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -10,16 +11,19 @@ public final class EntryPositions {
 
   private final LongArrayList positions = new LongArrayList();
   private final IntArrayList sizes = new IntArrayList();
+  private final IntArrayList payloadOffsets = new IntArrayList();
   private long firstIndex;
 
   /** Records an entry, which replaces those from its index on, or all if it leaves a gap. */
-  public void addEntry(long index, long position, int sizeBytes) {
+  public void addEntry(long index, PayloadLocation location, int sizeBytes) {
     if (index < firstIndex || index > getLastIndex() + 1) {
       firstIndex = index;
     }
     positions.size(toOffset(index));
     sizes.size(toOffset(index));
-    positions.add(position);
+    payloadOffsets.size(toOffset(index));
+    positions.add(location.recordPosition());
+    payloadOffsets.add(location.offset());
     sizes.add(sizeBytes);
   }
 
@@ -43,6 +47,13 @@ public final class EntryPositions {
     return positions.getLong(toOffset(index));
   }
 
+  /** Returns where the WAL has the payload of an entry. */
+  public PayloadLocation getLocation(long index) {
+    return containsEntry(index)
+        ? new PayloadLocation(getPosition(index), payloadOffsets.getInt(toOffset(index)))
+        : PayloadLocation.UNKNOWN;
+  }
+
   /** Returns the total size of the entries after {@code index}. */
   public long getBytesAfter(long index) {
     long sizeBytes = 0;
@@ -63,6 +74,7 @@ public final class EntryPositions {
     }
     positions.removeElements(0, count);
     sizes.removeElements(0, count);
+    payloadOffsets.removeElements(0, count);
     firstIndex += count;
     return firstIndex - 1;
   }
@@ -73,6 +85,7 @@ public final class EntryPositions {
       int count = toOffset(Math.max(index + 1, firstIndex));
       positions.size(count);
       sizes.size(count);
+      payloadOffsets.size(count);
     }
   }
 
@@ -93,9 +106,10 @@ public final class EntryPositions {
     return selected.toLongArray();
   }
 
-  void movePosition(long index, long position) {
+  void moveEntry(long index, PayloadLocation location) {
     if (containsEntry(index)) {
-      positions.set(toOffset(index), position);
+      positions.set(toOffset(index), location.recordPosition());
+      payloadOffsets.set(toOffset(index), location.offset());
     }
   }
 

@@ -2,11 +2,13 @@ package dev.tiller.replication.log;
 
 import static com.google.protobuf.CodedOutputStream.computeInt64Size;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import dev.tiller.raft.Entry;
 import dev.tiller.replication.format.StoredEntry;
 import dev.tiller.replication.format.WalRecord;
+import dev.tiller.replication.rows.PayloadLocation;
 import dev.tiller.storage.wal.WalAppender;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.IOException;
@@ -22,8 +24,7 @@ public final class EntryRecords {
 
   /** Returns the appended or relocated entry of {@code record}. Its payload needs no release. */
   public static Entry getEntry(WalRecord record) {
-    StoredEntry stored =
-        record.hasRelocatedEntry() ? record.getRelocatedEntry() : record.getEntry();
+    StoredEntry stored = getStoredEntry(record);
     Entry entry = new Entry(stored.getIndex(), stored.getTerm(), stored.getPreviousTerm());
     return switch (stored.getBodyCase()) {
       case PAYLOAD ->
@@ -34,11 +35,23 @@ public final class EntryRecords {
     };
   }
 
+  /** Returns the offset of the entry's payload in {@code encoded}, from which it was parsed. */
+  public static int findPayloadOffset(WalRecord record, ByteString encoded) {
+    ByteString payload = getStoredEntry(record).getPayload();
+    return encoded.endsWith(payload)
+        ? encoded.size() - payload.size()
+        : PayloadLocation.UNKNOWN_OFFSET;
+  }
+
+  private static StoredEntry getStoredEntry(WalRecord record) {
+    return record.hasRelocatedEntry() ? record.getRelocatedEntry() : record.getEntry();
+  }
+
   /**
    * Appends a {@link WalRecord} whose field {@code entryField} holds {@code entry}, and returns its
-   * position. The entry's body comes last, so that the WAL copies it from its own buffer.
+   * location. The entry's body comes last, so that the WAL copies it from its own buffer.
    */
-  static long appendRecord(
+  static PayloadLocation appendRecord(
       WalAppender appender,
       int shardId,
       long generation,
@@ -88,6 +101,8 @@ public final class EntryRecords {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return appender.append(ByteBuffer.wrap(header, 0, output.getTotalBytesWritten()), body);
+    int headerBytes = output.getTotalBytesWritten();
+    return new PayloadLocation(
+        appender.append(ByteBuffer.wrap(header, 0, headerBytes), body), headerBytes);
   }
 }

@@ -6,6 +6,7 @@ import dev.tiller.raft.Tombstone;
 import dev.tiller.replication.format.CommittedEntry;
 import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.WalRecord;
+import dev.tiller.replication.rows.PayloadLocation;
 import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.Records;
@@ -76,9 +77,9 @@ public final class ShardLog {
   /** Writes an entry and returns the record's position. */
   public long appendEntry(Entry entry, long appliedIndex) {
     cancelRelocation();
-    long position = appendRecord(WalRecord.ENTRY_FIELD_NUMBER, entry, appliedIndex);
-    positions.addEntry(entry.index(), position, entry.getSizeBytes());
-    return position;
+    PayloadLocation location = appendRecord(WalRecord.ENTRY_FIELD_NUMBER, entry, appliedIndex);
+    positions.addEntry(entry.index(), location, entry.getSizeBytes());
+    return location.recordPosition();
   }
 
   /** Sets what runs whenever {@link #readEntries} cannot read its first entry. */
@@ -201,11 +202,11 @@ public final class ShardLog {
     }
   }
 
-  long appendRelocatedEntry(Entry entry) {
+  PayloadLocation appendRelocatedEntry(Entry entry) {
     return appendRecord(WalRecord.RELOCATED_ENTRY_FIELD_NUMBER, entry, 0);
   }
 
-  private long appendRecord(int entryField, Entry entry, long appliedIndex) {
+  private PayloadLocation appendRecord(int entryField, Entry entry, long appliedIndex) {
     return EntryRecords.appendRecord(
         appender.get(), shardId, hardState.getGeneration(), appliedIndex, entryField, entry);
   }

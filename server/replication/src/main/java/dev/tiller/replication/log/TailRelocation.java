@@ -1,7 +1,8 @@
 package dev.tiller.replication.log;
 
 import dev.tiller.raft.Entry;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.tiller.replication.rows.PayloadLocation;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,7 +15,7 @@ final class TailRelocation {
   private final long firstIndex;
   private final long lastIndex;
   private final int chunkBytes;
-  private final LongArrayList newPositions = new LongArrayList();
+  private final List<PayloadLocation> newLocations = new ArrayList<>();
   private boolean isCancelled;
 
   TailRelocation(ShardLog log, long firstIndex, int chunkBytes) {
@@ -34,11 +35,12 @@ final class TailRelocation {
 
   /** Moves the log's positions to the copies if all are durable, and returns whether it did. */
   boolean completeIfDurable(long durablePosition) {
-    if (getNextIndex() <= lastIndex || newPositions.topLong() >= durablePosition) {
+    if (getNextIndex() <= lastIndex
+        || newLocations.get(newLocations.size() - 1).recordPosition() >= durablePosition) {
       return false;
     }
-    for (int offset = 0; offset < newPositions.size(); offset++) {
-      log.getPositions().movePosition(firstIndex + offset, newPositions.getLong(offset));
+    for (int offset = 0; offset < newLocations.size(); offset++) {
+      log.getPositions().moveEntry(firstIndex + offset, newLocations.get(offset));
     }
     return true;
   }
@@ -48,7 +50,7 @@ final class TailRelocation {
       return;
     }
     for (Entry entry : entries) {
-      newPositions.add(log.appendRelocatedEntry(entry));
+      newLocations.add(log.appendRelocatedEntry(entry));
     }
     if (entries.isEmpty()) {
       log.cancelRelocation();
@@ -58,6 +60,6 @@ final class TailRelocation {
   }
 
   private long getNextIndex() {
-    return firstIndex + newPositions.size();
+    return firstIndex + newLocations.size();
   }
 }

@@ -13,6 +13,7 @@ import dev.tiller.replication.log.EntryRecords;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.rows.CommittedEntryBuffer;
+import dev.tiller.replication.rows.PayloadLocation;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.MutationDecoder;
@@ -140,7 +141,8 @@ public final class RecoveredShard {
     return unappliedBytes;
   }
 
-  void replayRecord(long position, WalRecord record) {
+  /** {@code payloadOffset} is that of an entry's payload in the record. */
+  void replayRecord(long position, int payloadOffset, WalRecord record) {
     switch (record.getBodyCase()) {
       case TERM -> {
         long term = Math.max(hardState.getTerm(), record.getTerm());
@@ -148,7 +150,7 @@ public final class RecoveredShard {
       }
       case ENTRY, RELOCATED_ENTRY -> {
         if (record.getGeneration() >= hardState.getGeneration()) {
-          replayEntry(position, record);
+          replayEntry(position, payloadOffset, record);
         }
       }
       case BODY_NOT_SET ->
@@ -224,7 +226,7 @@ public final class RecoveredShard {
             && !raftState.containsEntry(skippedEntry.index(), skippedEntry.term()));
   }
 
-  private void replayEntry(long position, WalRecord record) {
+  private void replayEntry(long position, int payloadOffset, WalRecord record) {
     if (checkpoint == null || record.getGeneration() > hardState.getGeneration()) {
       throw new CorruptionException(
           "the checkpoint of shard " + shardId + " is older than WAL position " + position);
@@ -256,7 +258,7 @@ public final class RecoveredShard {
     }
     raftState.replayEntry(entry);
     lastRecordedAppliedIndex = Math.max(lastRecordedAppliedIndex, record.getAppliedIndex());
-    positions.addEntry(index, position, entry.getSizeBytes());
+    positions.addEntry(index, new PayloadLocation(position, payloadOffset), entry.getSizeBytes());
     while (!unappliedEntries.isEmpty() && unappliedEntries.getLast().index() >= index) {
       unappliedBytes -= unappliedEntries.removeLast().getSizeBytes();
     }
@@ -287,7 +289,8 @@ public final class RecoveredShard {
           stopApplying();
           return;
         }
-        committedEntries.addEntry(entry.index(), entry.payload(), position);
+        committedEntries.addEntry(
+            entry.index(), entry.payload(), positions.getLocation(entry.index()), position);
         committedEntries.releaseEntries(position - MAX_HELD_BYTES, MAX_HELD_BYTES, index -> {});
       } else if (entry.hasMembership()) {
         applied.setMembership(entry.membership());

@@ -101,7 +101,7 @@ public final class Recovery extends ShardReplay {
     WriteAheadLog wal = null;
     try {
       wal = storage.openWal(fileSystem, this);
-      RepairableStore repairable = new RepairableStore(storage, Objects.requireNonNull(store));
+      RepairableStore repairable = new RepairableStore(storage, Objects.requireNonNull(store), wal);
       store = repairable;
       storeLosses(repairable);
       deletePartialSnapshots(repairable);

@@ -7,6 +7,7 @@ import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.RouteRange;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.WalRecord;
+import dev.tiller.replication.log.EntryRecords;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.Records;
@@ -75,7 +76,7 @@ abstract class ShardReplay implements RecordHandler {
     WalRecord record = Records.parseRecord(WalRecord.parser(), payload);
     RecoveredShard shard = getShard(record.getShardId());
     unappliedBytes -= shard.getUnappliedBytes();
-    shard.replayRecord(position, record);
+    shard.replayRecord(position, EntryRecords.findPayloadOffset(record, payload), record);
     if (unappliedBytes + shard.getUnappliedBytes() > maxUnappliedBytes) {
       shard.stopApplying();
     }

@@ -7,6 +7,8 @@ import dev.tiller.raft.Entry;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.WalRecord;
+import dev.tiller.replication.list.ListReader;
+import dev.tiller.replication.list.ValueReader;
 import dev.tiller.replication.log.EntryRecords;
 import dev.tiller.replication.recovery.StoppedReplica.Omissions;
 import dev.tiller.replication.store.MetadataMirror;
@@ -77,7 +79,9 @@ public final class StoppedBroker implements AutoCloseable {
     RecoveredShard shard = requireNonNull(replay.shards.get(shardId));
     SnapshotMetadata checkpoint = requireNonNull(shard.getCheckpoint()).getApplied();
     long lastIndex = shard.getRaftState().describeState(checkpoint, Long.MAX_VALUE).getIndex();
-    StoppedRows rows = new StoppedRows(store, replay.memory.getHashSeed());
+    StoppedRows rows =
+        new StoppedRows(
+            new ListReader(store, new ValueReader(wal, () -> {})), replay.memory.getHashSeed());
     for (long index = checkpoint.getIndex() + 1; index <= lastIndex; index++) {
       rows.applyEntry(readEntry(shard, index));
     }

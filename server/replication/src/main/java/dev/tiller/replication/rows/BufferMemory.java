@@ -12,8 +12,18 @@ public final class BufferMemory {
   private final AtomicLong writeBufferBytes = new AtomicLong();
   private final AtomicLong heldBytes = new AtomicLong();
 
+  private volatile ReferencePolicy referencePolicy = ReferencePolicy.REPLAY;
+
   public BufferMemory(long hashSeed) {
     this.hashSeed = hashSeed;
+  }
+
+  public void setReferencePolicy(ReferencePolicy policy) {
+    referencePolicy = policy;
+  }
+
+  ReferencePolicy getReferencePolicy() {
+    return referencePolicy;
   }
 
   /** Returns the secret seed of the hashes of row keys. */

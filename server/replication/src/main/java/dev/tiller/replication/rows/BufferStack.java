@@ -31,6 +31,12 @@ public final class BufferStack {
     buffers.get(0).applyMutation(type, mutation);
   }
 
+  /** Does the same for a list. A value of {@code minReferencedBytes} stays at {@code location}. */
+  void applyListMutation(
+      MutationDecoder mutation, PayloadLocation location, int minReferencedBytes) {
+    buffers.get(0).applyListMutation(mutation, location, minReferencedBytes);
+  }
+
   /** Adds what the active buffer has allocated to the broker's total. */
   void reportGrowth() {
     long sizeBytes = buffers.get(0).getSizeBytes();
@@ -40,7 +46,10 @@ public final class BufferStack {
     }
   }
 
-  /** Returns a row's buffered state, or null if the checkpoint store determines it. */
+  /**
+   * Returns a row's buffered state, or null if it is in a list or the checkpoint store determines
+   * it.
+   */
   public @Nullable BufferedRow findRow(SharedBuffer encodedKey) {
     for (int index = 0; index < buffers.size(); index++) {
       BufferedRow row = buffers.get(index).findRow(encodedKey);

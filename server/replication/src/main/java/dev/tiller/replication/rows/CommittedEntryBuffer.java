@@ -28,6 +28,8 @@ public final class CommittedEntryBuffer {
     }
   }
 
+  private record ListEntry(long index, SharedBuffer payload, PayloadLocation location) {}
+
   private final BufferStack buffers;
   private final BufferMemory memory;
   private final MutationDecoder decoder = new MutationDecoder();
@@ -39,9 +41,20 @@ public final class CommittedEntryBuffer {
   /** The newest entries. The others stay only so that their payloads can be read and compacted. */
   private final ArrayDeque<HeldEntry> unappliedEntries = new ArrayDeque<>(0);
 
+  /**
+   * The entries whose mutations of lists are unapplied. Nothing cancels those, so they wait only
+   * until their values are durable in the WAL.
+   */
+  private final ArrayDeque<ListEntry> listEntries = new ArrayDeque<>(0);
+
   public CommittedEntryBuffer(BufferStack buffers, BufferMemory memory) {
     this.buffers = buffers;
     this.memory = memory;
+  }
+
+  /** Adds an entry whose values are all copied. */
+  public @Nullable Split addEntry(long index, SharedBuffer payload, long time) {
+    return addEntry(index, payload, PayloadLocation.UNKNOWN, time);
   }
 
   /**
@@ -49,11 +62,17 @@ public final class CommittedEntryBuffer {
    *
    * @param time in any unit that never decreases
    */
-  public @Nullable Split addEntry(long index, SharedBuffer payload, long time) {
+  public @Nullable Split addEntry(
+      long index, SharedBuffer payload, PayloadLocation location, long time) {
+    boolean changesLists = false;
     long firstPosition = marks.getNextPosition();
     decoder.reset(payload);
     while (decoder.readMutation()) {
       marks.addMutation(decoder);
+      changesLists = changesLists || decoder.isListMutation();
+    }
+    if (changesLists) {
+      listEntries.add(new ListEntry(index, payload, location));
     }
     HeldEntry entry = new HeldEntry(payload, firstPosition, marks.getNextPosition(), time);
     entriesByIndex.put(index, entry);
@@ -69,11 +88,42 @@ public final class CommittedEntryBuffer {
 
   /** Makes the write buffers show every entry. */
   public void applyEntries() {
+    applyListMutations();
     applyEntriesExceptNewest(0);
   }
 
+  /** Makes the write buffers show every entry's changes of lists. */
+  public void applyListMutations() {
+    applyListMutations(Long.MAX_VALUE);
+  }
+
+  /** Applies the entries up to {@code lastIndex}, and then those that are durable. */
+  private void applyListMutations(long lastIndex) {
+    ReferencePolicy policy = memory.getReferencePolicy();
+    while (!listEntries.isEmpty()) {
+      ListEntry entry = listEntries.getFirst();
+      boolean isDurable = policy.isDurable(entry.location().recordPosition());
+      if (!isDurable && entry.index() > lastIndex) {
+        return;
+      }
+      listEntries.removeFirst();
+      int minReferencedBytes = isDurable ? policy.getMinValueBytes() : Integer.MAX_VALUE;
+      long referencedBytes = 0;
+      for (decoder.reset(entry.payload()); decoder.readMutation(); ) {
+        if (decoder.isListMutation()) {
+          buffers.applyListMutation(decoder, entry.location(), minReferencedBytes);
+          int valueBytes = decoder.getValueLength();
+          referencedBytes += valueBytes >= minReferencedBytes ? valueBytes : 0;
+        }
+      }
+      policy.onValuesReferenced(referencedBytes);
+      buffers.reportGrowth();
+    }
+  }
+
   /**
-   * Makes the write buffers show the rows that the newest {@code entryCount} entries leave alone.
+   * Makes the write buffers show the rows that the newest {@code entryCount} entries leave alone,
+   * except in lists.
    */
   public void applyEntriesExceptNewest(long entryCount) {
     while (unappliedEntries.size() > entryCount) {
@@ -82,7 +132,7 @@ public final class CommittedEntryBuffer {
       for (long position = entry.firstPosition(); decoder.readMutation(); position++) {
         MutationType type =
             decoder.isOmitted() ? null : marks.resolveMutation(position, decoder.getType());
-        if (type != null) {
+        if (type != null && !decoder.isListMutation()) {
           buffers.applyMutation(type, decoder);
         }
       }
@@ -91,21 +141,24 @@ public final class CommittedEntryBuffer {
   }
 
   /**
-   * Applies and releases the oldest entries while they await no deletion, were added no later than
-   * {@code expiryTime}, or exceed the broker's memory for held entries.
+   * Applies and releases the oldest entries while they await no deletion or flush, were added no
+   * later than {@code expiryTime}, or exceed the broker's memory for held entries.
    *
    * @param bufferBytes the size of the active write buffers that starts a checkpoint
    * @param beforeRelease receives each entry's index
    */
   public void releaseEntries(long expiryTime, long bufferBytes, LongConsumer beforeRelease) {
+    applyListMutations(0);
     while (!entriesByIndex.isEmpty()) {
       long index = entriesByIndex.firstLongKey();
       HeldEntry entry = entriesByIndex.get(index);
+      boolean awaitsFlush = !listEntries.isEmpty() && listEntries.getFirst().index() == index;
       if (entry.time() > expiryTime
-          && !marks.isSettledBefore(entry.endPosition())
+          && (awaitsFlush || !marks.isSettledBefore(entry.endPosition()))
           && memory.canHoldEntries(bufferBytes)) {
         return;
       }
+      applyListMutations(index);
       applyEntriesExceptNewest(entriesByIndex.size() - 1);
       beforeRelease.accept(index);
       removeOldestEntry();
@@ -114,6 +167,7 @@ public final class CommittedEntryBuffer {
 
   /** Releases all entries without applying them. */
   public void discardEntries() {
+    listEntries.clear();
     unappliedEntries.clear();
     while (!entriesByIndex.isEmpty()) {
       removeOldestEntry();

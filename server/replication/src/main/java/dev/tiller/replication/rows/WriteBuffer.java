@@ -1,11 +1,15 @@
 package dev.tiller.replication.rows;
 
+import dev.tiller.replication.list.ListBuffer;
+import dev.tiller.replication.list.ListKeys;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.BufferedRow;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.buffer.SharedBuffer;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer {
   private final long hashSeed;
   private final @Nullable TableBuffer[] tables = new TableBuffer[RowKey.MAX_TABLE + 1];
+  private final Int2ObjectMap<ListTableBuffer> listTables = new Int2ObjectArrayMap<>();
   private long sizeBytes;
 
   /** Creates an empty buffer. Clients choose keys, so they must not know {@code hashSeed}. */
@@ -34,6 +39,7 @@ public final class WriteBuffer {
         table.addToBatch(batch);
       }
     }
+    listTables.values().forEach(table -> table.addToBatch(batch));
   }
 
   /** Returns the memory that mutations have made this buffer allocate. It never decreases. */
@@ -45,10 +51,34 @@ public final class WriteBuffer {
   public void applyMutationsBefore(MutationDecoder decoder, byte[] endKey) {
     while (decoder.readMutation()) {
       byte[] key = decoder.getPayload().copyToArray(decoder.getKeyOffset(), decoder.getKeyLength());
-      if (!decoder.isOmitted() && Arrays.compareUnsigned(key, endKey) < 0) {
+      boolean isListMutation = decoder.isListMutation();
+      // A trim also deletes lower keys of its list.
+      boolean isTrim = isListMutation && decoder.getType() == MutationType.DELETE;
+      int keyLength = isTrim ? ListKeys.PREFIX_BYTES : key.length;
+      if (decoder.isOmitted()
+          || Arrays.compareUnsigned(key, 0, keyLength, endKey, 0, endKey.length) >= 0) {
+        continue;
+      }
+      if (isListMutation) {
+        applyListMutation(decoder, PayloadLocation.UNKNOWN, Integer.MAX_VALUE);
+      } else {
         applyMutation(decoder.getType(), decoder);
       }
     }
+  }
+
+  void applyListMutation(
+      MutationDecoder mutation, PayloadLocation location, int minReferencedBytes) {
+    sizeBytes +=
+        listTables
+            .computeIfAbsent(mutation.readTable(), table -> new ListTableBuffer())
+            .applyMutation(mutation, location, minReferencedBytes);
+  }
+
+  /** Returns the changed lists of {@code key}'s table, in order, from the one of that key. */
+  Iterable<ListBuffer> getListsFrom(byte[] key) {
+    ListTableBuffer table = listTables.get(key[0]);
+    return table == null ? List.of() : table.getListsFrom(key);
   }
 
   void applyMutation(MutationType type, MutationDecoder mutation) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ public final class CheckpointWriter {
   private final List<Runnable> queuedTasks = new ArrayList<>();
   private boolean isRunning;
   private final AtomicBoolean isAwaitingRetry = new AtomicBoolean();
+  private final AtomicLong batchCount = new AtomicLong();
   private volatile boolean isOutOfSpace;
 
   // Only the running task uses these three fields.
@@ -48,14 +50,25 @@ public final class CheckpointWriter {
   /** Writes a batch that is built on the writer's executor. */
   public void writeBatch(Supplier<CheckpointBatch> builder) {
     Supplier<CheckpointBatch> memoizedBuilder = Suppliers.memoize(builder::get);
-    submitTask(
-        () -> {
-          CheckpointBatch batch = memoizedBuilder.get();
-          if (!batch.isEmpty()) {
-            store.write(batch);
-            hasUnflushedWrites = true;
-          }
-        });
+    submitTask(() -> writeNow(memoizedBuilder.get()));
+  }
+
+  private void writeNow(CheckpointBatch batch) {
+    if (!batch.isEmpty()) {
+      store.write(batch);
+      recordWrite();
+    }
+  }
+
+  /** Records that the running task has written to the store. */
+  void recordWrite() {
+    hasUnflushedWrites = true;
+    batchCount.incrementAndGet();
+  }
+
+  /** Returns the number of batches that have been written. */
+  long getBatchCount() {
+    return batchCount.get();
   }
 
   /** Runs {@code onDurable} once every earlier write is durable. */

@@ -91,6 +91,14 @@ public final class DiskMonitor {
     return isFull ? 0 : Math.max(0, getAvailableBytes() - scaleToCapacity(reserveBytes));
   }
 
+  /**
+   * Returns whether rows may refer to the WAL. That keeps it from being reused, and it must not
+   * need new segments once only the reserve is left.
+   */
+  public boolean canArchiveSegments() {
+    return getBytesAboveReserve() > scaleToCapacity(reserveBytes);
+  }
+
   /** Returns the free space that will be left once everything admitted is written. */
   private long getAvailableBytes() {
     return Math.max(0, budgetBytes - COPY_COUNT * admittedBytes.get());
@@ -227,7 +235,7 @@ public final class DiskMonitor {
     WalUsage walUsage = storage.getWal().getUsage();
     StoreUsage storeUsage = storage.getStore().getUsage();
     pendingBytes += storeUsage.unflushedBytes();
-    long usedBytes = walUsage.allocatedBytes() + storeUsage.fileBytes();
+    long usedBytes = walUsage.allocatedBytes() + walUsage.archivedBytes() + storeUsage.fileBytes();
     freeBytes = storage.getStore().getFreeDiskBytes();
     synchronized (this) {
       capacityBytes = Math.min(freeBytes, Long.MAX_VALUE - usedBytes) + usedBytes;

@@ -2,6 +2,8 @@ package dev.tiller.replication.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.tiller.replication.list.ListStore;
+import dev.tiller.replication.list.ValueReader;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
@@ -13,6 +15,7 @@ import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.ScanResult;
 import dev.tiller.storage.checkpoint.StoreUsage;
+import dev.tiller.storage.wal.WriteAheadLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,20 +43,23 @@ public final class RepairableStore implements CheckpointStore {
   private static final Duration INSTALL_LOCK_TIMEOUT = Duration.ofMillis(100);
 
   private final HostStorage source;
+  private final WriteAheadLog wal;
   private final MetadataMirror metadata;
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /** Shared by the users of the stores, and exclusive for closing them. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
-  private volatile CheckpointStore current;
+  private volatile ListStore current;
   private volatile @Nullable StoreCopy copy;
   private boolean isClosed;
 
   /** Takes ownership of {@code store} and reads its metadata, which blocks. */
-  public RepairableStore(HostStorage source, CheckpointStore store) {
+  public RepairableStore(HostStorage source, CheckpointStore store, WriteAheadLog wal) {
     this.source = source;
-    current = store;
+    this.wal = wal;
+    current = new ListStore(store, wal);
+    current.retainReplayedSegments();
     metadata = new MetadataMirror(store);
   }
 
@@ -65,7 +72,8 @@ public final class RepairableStore implements CheckpointStore {
   public StoreCopy getOrStartCopy() {
     StoreCopy started = copy;
     if (started == null) {
-      started = new StoreCopy(current, source.createReplacementStore(), metadata);
+      started =
+          new StoreCopy(current, new ListStore(source.createReplacementStore(), wal), metadata);
       copy = started;
     }
     return started;
@@ -93,7 +101,7 @@ public final class RepairableStore implements CheckpointStore {
       }
       closeStores();
       source.installReplacementStore();
-      current = openInstalledStore();
+      current = new ListStore(openInstalledStore(), wal);
       return true;
     } finally {
       lock.writeLock().unlock();
@@ -233,6 +241,16 @@ public final class RepairableStore implements CheckpointStore {
     } finally {
       lock.writeLock().unlock();
     }
+  }
+
+  /** Returns the reader of the values that write buffers refer to. */
+  public ValueReader getValueReader() {
+    return current.getValueReader();
+  }
+
+  /** Runs {@code query} on the current store, and not on the copy of a damaged one. */
+  <T> T queryLists(Function<ListStore, T> query) {
+    return runQuery(() -> query.apply(current));
   }
 
   private void closeStores() {

@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
+import dev.tiller.replication.list.ListKeys;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.RowKeys;
@@ -91,11 +92,15 @@ public final class StoreCopy {
       return OptionalLong.of(0);
     }
     CheckpointBatch batch = new CheckpointBatch();
-    page.rows().forEach(row -> batch.put(row.key(), row.value()));
-    replacement.write(batch);
     if (page.limitReached()) {
       cursor = new StoreKey(page.getResumeKey());
     }
+    if (ListKeys.isListKey(startKey)) {
+      // The replacement already has the rows that were appended since the copy began.
+      batch.deleteRange(startKey, cursor.bytes());
+    }
+    page.rows().forEach(row -> batch.put(row.key(), row.value()));
+    replacement.write(batch);
     markComplete(startKey, cursor.bytes());
     return OptionalLong.of(batch.getSizeBytes());
   }

@@ -8,6 +8,7 @@ import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.StoredEntry;
 import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.rows.BufferMemory;
+import dev.tiller.replication.rows.PayloadLocation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,11 +31,14 @@ class RecoveredShardTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void logIsCompleteOnlyIfAllSkippedEntriesWereRelocated(int relocatedCount) {
-    shard.replayRecord(0, createRecord(APPLIED_INDEX + 2, TERM));
-    shard.replayRecord(1, createRecord(APPLIED_INDEX + 3, TERM));
+    shard.replayRecord(0, PayloadLocation.UNKNOWN_OFFSET, createRecord(APPLIED_INDEX + 2, TERM));
+    shard.replayRecord(1, PayloadLocation.UNKNOWN_OFFSET, createRecord(APPLIED_INDEX + 3, TERM));
     for (int offset = 1; offset <= relocatedCount; offset++) {
       StoredEntry entry = createRecord(APPLIED_INDEX + offset, TERM).getEntry();
-      shard.replayRecord(1 + offset, WalRecord.newBuilder().setRelocatedEntry(entry).build());
+      shard.replayRecord(
+          1 + offset,
+          PayloadLocation.UNKNOWN_OFFSET,
+          WalRecord.newBuilder().setRelocatedEntry(entry).build());
     }
 
     shard.finishReplay();
@@ -48,7 +52,10 @@ class RecoveredShardTest {
     assertThat(damaged.isAttributed()).isFalse();
 
     StoredEntry predecessor = createRecord(APPLIED_INDEX + 1, TERM).getEntry();
-    shard.replayRecord(1, WalRecord.newBuilder().setRelocatedEntry(predecessor).build());
+    shard.replayRecord(
+        1,
+        PayloadLocation.UNKNOWN_OFFSET,
+        WalRecord.newBuilder().setRelocatedEntry(predecessor).build());
 
     assertThat(damaged.isAttributed()).isTrue();
   }
@@ -58,7 +65,7 @@ class RecoveredShardTest {
   void unattributedRecordCountsAsLostUnlessAnAppendFollows(boolean hasLaterAppend) {
     shard.addPossibleLoss(new DamagedRecord(new Entry(APPLIED_INDEX + 9, TERM, TERM)));
     if (hasLaterAppend) {
-      shard.replayRecord(1, createRecord(APPLIED_INDEX + 1, TERM));
+      shard.replayRecord(1, PayloadLocation.UNKNOWN_OFFSET, createRecord(APPLIED_INDEX + 1, TERM));
     }
 
     shard.finishReplay();
@@ -70,7 +77,7 @@ class RecoveredShardTest {
   void refusesAnEntryThatCannotFollowItsLog() {
     assertThat(shard.claimDamagedRecord(createRecord(APPLIED_INDEX + 2, TERM - 1))).isFalse();
 
-    shard.replayRecord(0, createRecord(APPLIED_INDEX + 1, TERM));
+    shard.replayRecord(0, PayloadLocation.UNKNOWN_OFFSET, createRecord(APPLIED_INDEX + 1, TERM));
     assertThat(shard.claimDamagedRecord(createRecord(APPLIED_INDEX + 3, TERM))).isFalse();
   }
 

@@ -97,7 +97,7 @@ class MutationDecoderTest {
     Payloads.addMutation(batches, MutationType.INSERT, KEY, VALUE);
     Payloads.addMutation(batches, MutationType.PUT, RowKey.of(1, 5), ByteString.EMPTY);
     Payloads.addMutation(
-        batches, MutationType.DELETE, RowKey.of(RowKey.MAX_TABLE, 6), ByteString.EMPTY);
+        batches, MutationType.DELETE, RowKey.of(RowKey.FIRST_LIST_TABLE - 1, 6), ByteString.EMPTY);
     return Payloads.takePayload(batches, SPLIT).copyToByteString();
   }
 

@@ -6,6 +6,7 @@ import static dev.tiller.shard.mutation.MutationEncoder.PACKED_BYTES;
 import static dev.tiller.shard.mutation.MutationEncoder.UNPACKED_BYTES;
 import static dev.tiller.shard.mutation.MutationEncoder.VALUE_LENGTH_BITS;
 
+import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -128,6 +129,14 @@ public final class MutationDecoder {
       throw new MalformedBufferException("malformed row key of " + keyLength + " bytes");
     }
     return getPayload().getByte(keyOffset);
+  }
+
+  /** Returns whether the mutation appends to a list or trims one. It seldom reads another key. */
+  public boolean isListMutation() {
+    return keyLength == RowKeys.LIST_KEY_BYTES
+        && typeCode != MutationType.INSERT.getCode()
+        && distance == 0
+        && RowKey.isListTable(getPayload().getByte(keyOffset));
   }
 
   public int getKeyOffset() {

@@ -3,9 +3,13 @@ package dev.tiller.storage.checkpoint;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Operations that a {@link CheckpointStore} applies atomically and in order. An operation refers to
@@ -36,10 +40,17 @@ public final class CheckpointBatch {
   private final IntArrayList keyOffsets = new IntArrayList();
   private final IntArrayList keyLengths = new IntArrayList();
   private final IntArrayList valueLengths = new IntArrayList();
+  private final Int2LongMap weightsByIndex = new Int2LongOpenHashMap(0);
   private long sizeBytes;
 
   public void put(ByteString key, ByteString value) {
     addCopy(Type.PUT, key, value);
+  }
+
+  /** Puts a value that counts as {@code weightBytes} in the store's estimates of sizes. */
+  public void putWeighted(ByteString key, ByteString value, long weightBytes) {
+    weightsByIndex.put(arrays.size(), weightBytes);
+    put(key, value);
   }
 
   public void delete(ByteString key) {
@@ -90,6 +101,28 @@ public final class CheckpointBatch {
     return operations;
   }
 
+  /**
+   * Returns a batch that shares this one's memory and has no weights. An operation whose first key
+   * byte passes {@code filter} goes to {@code onExcluded} instead.
+   */
+  public CheckpointBatch copyExcept(IntPredicate filter, Consumer<Operation> onExcluded) {
+    CheckpointBatch copy = new CheckpointBatch();
+    copy.reserveOperations(arrays.size());
+    for (int index = 0; index < arrays.size(); index++) {
+      if (getKeyLength(index) > 0 && filter.test(getArray(index)[getKeyOffset(index)])) {
+        onExcluded.accept(getOperation(index));
+      } else {
+        copy.addOperation(
+            getType(index),
+            getArray(index),
+            getKeyOffset(index),
+            getKeyLength(index),
+            getValueLength(index));
+      }
+    }
+    return copy;
+  }
+
   public int getOperationCount() {
     return arrays.size();
   }
@@ -121,6 +154,10 @@ public final class CheckpointBatch {
 
   int getValueLength(int index) {
     return valueLengths.getInt(index);
+  }
+
+  long getValueWeight(int index) {
+    return weightsByIndex.getOrDefault(index, getValueLength(index));
   }
 
   ByteString viewKey(int index) {

@@ -52,7 +52,7 @@ final class SizeSample {
       } else {
         int keyLength = batch.getKeyLength(index);
         boolean isPut = batch.getType(index) == CheckpointBatch.Type.PUT;
-        long sizeBytes = isPut ? (long) keyLength + batch.getValueLength(index) : 0;
+        long sizeBytes = isPut ? keyLength + batch.getValueWeight(index) : 0;
         recordRow(batch.getArray(index), batch.getKeyOffset(index), keyLength, sizeBytes, updates);
       }
     }

@@ -12,6 +12,11 @@ public interface FileSystem {
   /** Opens a file, creating it if absent. Creation is durable after {@link #syncDirectory}. */
   BlockFile openFile(String name) throws IOException;
 
+  /** Opens a file like {@link #openFile}, for reads and writes through the page cache. */
+  default BlockFile openCachedFile(String name) throws IOException {
+    return openFile(name);
+  }
+
   /** Deletes a file if it exists. Deletion is durable after {@link #syncDirectory}. */
   void deleteFile(String name) throws IOException;
 

@@ -48,6 +48,11 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public BlockFile openCachedFile(String name) throws IOException {
+    return new ChannelBlockFile(FileChannel.open(directory.resolve(name), CREATE, READ, WRITE));
+  }
+
+  @Override
   public void probeDisk(String name, long offset, int readCount) throws IOException {
     Path path = directory.resolve(name);
     int blockBytes = Math.toIntExact(Files.getFileStore(path).getBlockSize());

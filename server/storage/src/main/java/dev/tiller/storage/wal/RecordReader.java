@@ -27,6 +27,7 @@ final class RecordReader {
   private final ByteBuffer intView = ByteBuffer.wrap(intBytes);
   private long windowPosition;
   private long position;
+  private long minReadEndPosition;
   private long[] invertedBits = {};
 
   RecordReader(SegmentFiles files, ByteBuffer window, int readAheadBytes) {
@@ -89,14 +90,18 @@ final class RecordReader {
         recordPosition, UnsafeByteOperations.unsafeWrap(payload), readInt() ^ checksum.getValue());
   }
 
+  /** Returns unverified data. A disk read continues to {@code readEndPosition} if that fits. */
+  byte[] readData(long startPosition, int length, long readEndPosition) throws IOException {
+    position = startPosition;
+    minReadEndPosition = readEndPosition;
+    byte[] data = new byte[length];
+    readBytes(data);
+    return data;
+  }
+
   /** Returns where the cursor would be after {@code dataBytes} and the stamps among them. */
   private long getPositionAfter(int dataBytes) {
-    int sectorBytes = manifest.sectorBytes();
-    int dataBytesPerSector = sectorBytes - WalFormat.STAMP_BYTES;
-    long overflowBytes =
-        Math.max(0, position + dataBytes - WalFormat.alignUp(position, sectorBytes));
-    long stampCount = (overflowBytes + dataBytesPerSector - 1) / dataBytesPerSector;
-    return position + dataBytes + stampCount * WalFormat.STAMP_BYTES;
+    return WalFormat.getPositionAfter(position, dataBytes, manifest.sectorBytes());
   }
 
   private int readInt() throws IOException {
@@ -131,11 +136,18 @@ final class RecordReader {
       Segment segment = manifest.findSegment(target);
       long endPosition =
           Math.min(
-              WalFormat.alignUp(target + expectedBytes + readAheadBytes, manifest.blockBytes()),
+              WalFormat.alignUp(
+                  Math.max(target + expectedBytes + readAheadBytes, minReadEndPosition),
+                  manifest.blockBytes()),
               segment.getEndPosition());
       windowPosition = WalFormat.alignDown(target, manifest.blockBytes());
       window.clear().limit((int) Math.min(window.capacity(), endPosition - windowPosition));
-      files.readBlocks(segment, windowPosition, window);
+      try {
+        files.readBlocks(segment, windowPosition, window);
+      } catch (IOException e) {
+        window.limit(0);
+        throw e;
+      }
     }
     return (int) (target - windowPosition);
   }

@@ -1,5 +1,6 @@
 package dev.tiller.storage.wal;
 
+import com.google.common.collect.Streams;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.BlockFile;
@@ -23,6 +24,7 @@ final class SegmentAllocator implements AutoCloseable {
   private final WalSettings settings;
   private final WalEnvironment environment;
   private final SegmentFiles files;
+  private final SegmentReferences references;
   private final Consumer<StorageException> failureHandler;
 
   /** Held during background I/O. Guards the next four fields, and is acquired before this. */
@@ -41,6 +43,10 @@ final class SegmentAllocator implements AutoCloseable {
   private long writePosition;
   private @Nullable Runnable waitingWrite;
   private boolean taskScheduled;
+  private long extraSpareBytes;
+
+  /** An archived segment may have lost its references. */
+  private boolean hasDroppedSegments;
 
   /** No task runs until {@link #retryAllocation} or the release of a segment. */
   private boolean awaitingSpace;
@@ -62,12 +68,21 @@ final class SegmentAllocator implements AutoCloseable {
     this.settings = settings;
     this.environment = environment;
     this.files = files;
+    this.references = new SegmentReferences(files, this::onSegmentsDropped);
     this.failureHandler = failureHandler;
     this.replayCandidates = new ArrayDeque<>(recovered.replayCandidates());
     this.writePosition = recovered.endPosition();
     this.releasedPosition = files.getManifest().getReleasedPosition();
     this.nextFileId =
-        files.getManifest().segments().stream().mapToLong(Segment::fileId).max().orElse(0) + 1;
+        Streams.stream(files.getManifest().listAllSegments())
+                .mapToLong(Segment::fileId)
+                .max()
+                .orElse(0)
+            + 1;
+  }
+
+  SegmentReferences getReferences() {
+    return references;
   }
 
   long getReleasedPosition() {
@@ -105,6 +120,19 @@ final class SegmentAllocator implements AutoCloseable {
     scheduleTask();
   }
 
+  private synchronized void onSegmentsDropped() {
+    if (!files.getManifest().archivedSegments().isEmpty() || taskScheduled) {
+      hasDroppedSegments = true;
+      awaitingSpace = false;
+      scheduleTask();
+    }
+  }
+
+  synchronized void setExtraSpareBytes(long sizeBytes) {
+    extraSpareBytes = sizeBytes;
+    scheduleTask();
+  }
+
   synchronized void retryAllocation() {
     awaitingSpace = false;
     scheduleTask();
@@ -119,7 +147,7 @@ final class SegmentAllocator implements AutoCloseable {
   synchronized void scheduleTask() {
     if (!taskScheduled
         && !awaitingSpace
-        && (hasReleasedSegment() || needsTrim() || needsSegment())) {
+        && (hasReleasedSegment() || hasDroppedSegments || needsTrim() || needsSegment())) {
       taskScheduled = true;
       environment.backgroundExecutor().execute(this::runTask);
     }
@@ -134,7 +162,7 @@ final class SegmentAllocator implements AutoCloseable {
   }
 
   private long getMaxSpareBytes() {
-    return isSpaceScarce ? settings.minSegmentBytes() : settings.maxSpareBytes();
+    return isSpaceScarce ? settings.minSegmentBytes() : settings.maxSpareBytes() + extraSpareBytes;
   }
 
   private synchronized boolean needsTrim() {
@@ -144,7 +172,7 @@ final class SegmentAllocator implements AutoCloseable {
   /** Returns the end of the last segment to keep. */
   private long findTrimPosition() {
     long position = writePosition + getMaxSpareBytes();
-    return isSpaceScarce && position < getWritableEndPosition()
+    return position < getWritableEndPosition()
         ? files.getManifest().findSegment(position).getEndPosition()
         : getWritableEndPosition();
   }
@@ -209,8 +237,7 @@ final class SegmentAllocator implements AutoCloseable {
     Manifest manifest = files.getManifest();
     List<Segment> segments = manifest.segments();
     int keptCount = segments.indexOf(manifest.findSegment(endPosition));
-    files.commitManifest(
-        manifest.withSegments(manifest.replayPosition(), segments.subList(0, keptCount)));
+    files.commitManifest(manifest.withSegments(segments.subList(0, keptCount)));
     synchronized (this) {
       trimPosition = Long.MAX_VALUE;
     }
@@ -224,23 +251,28 @@ final class SegmentAllocator implements AutoCloseable {
     long replayPosition = manifest.replayPosition();
     long maxEndPosition;
     synchronized (this) {
+      boolean isDue = hasReleasedSegment() || hasDroppedSegments;
       while (hasReleasedSegment()) {
         replayPosition = replayCandidates.removeFirst();
       }
-      if (replayPosition == manifest.replayPosition()) {
+      if (!isDue) {
         return;
       }
+      hasDroppedSegments = false;
       // It stays a candidate until the manifest is committed.
       replayCandidates.addFirst(replayPosition);
       maxEndPosition = writePosition + getMaxSpareBytes();
     }
+    List<Segment> archived = new ArrayList<>();
     List<Segment> retained = new ArrayList<>();
     List<Segment> reused = new ArrayList<>();
     List<Segment> surplus = new ArrayList<>();
     long endPosition = manifest.getEndPosition();
-    for (Segment segment : manifest.segments()) {
+    for (Segment segment : manifest.listAllSegments()) {
       if (segment.getEndPosition() > replayPosition) {
         retained.add(segment);
+      } else if (references.isRetained(segment)) {
+        archived.add(segment);
       } else if (endPosition < maxEndPosition) {
         reused.add(new Segment(segment.fileId(), endPosition, segment.sizeBytes()));
         endPosition += segment.sizeBytes();
@@ -249,7 +281,10 @@ final class SegmentAllocator implements AutoCloseable {
       }
     }
     retained.addAll(reused);
-    files.commitManifest(manifest.withSegments(replayPosition, retained));
+    Manifest newManifest = manifest.withReplayPosition(replayPosition, archived, retained);
+    if (!newManifest.equals(manifest)) {
+      files.commitManifest(newManifest);
+    }
     synchronized (this) {
       replayCandidates.removeFirst();
       useMinimumSegments = false;
@@ -268,7 +303,7 @@ final class SegmentAllocator implements AutoCloseable {
     segments.add(
         new Segment(
             unlistedSegment.fileId(), manifest.getEndPosition(), unlistedSegment.sizeBytes()));
-    files.commitManifest(manifest.withSegments(manifest.replayPosition(), segments));
+    files.commitManifest(manifest.withSegments(segments));
     unlistedSegment = null;
   }
 

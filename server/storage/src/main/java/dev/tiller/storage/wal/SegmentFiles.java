@@ -8,9 +8,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,16 +32,31 @@ final class SegmentFiles implements AutoCloseable {
 
   private static final int BLOCK_READ_ATTEMPT_COUNT = 7;
 
+  /** A backlog has 16 segments per GiB, and needs only those open that are being read. */
+  static final int MAX_OPEN_ARCHIVED_FILES = 128;
+
+  /** The page cache costs CPU time, so one part in this many of the log must be read again. */
+  private static final int MIN_CACHED_DIVISOR = 16;
+
   private final FileSystem fileSystem;
   private final Map<Long, BlockFile> filesById = new ConcurrentHashMap<>();
   private final boolean foundManifest;
-  private final List<String> unlistedNames;
+  private final Set<String> unlistedNames;
   private volatile Manifest manifest;
+
+  /** The archived segments whose files are open, oldest first. Guarded by this object's monitor. */
+  private final Set<Segment> openArchivedSegments = new LinkedHashSet<>();
+
+  private final Set<Long> cachedFileIds = new HashSet<>();
+  private boolean isClosed;
+
+  /** The bytes that have been referred to since the writer entered its segment. */
+  private final LongAdder referencedBytes = new LongAdder();
 
   private SegmentFiles(
       FileSystem fileSystem, Manifest manifest, boolean foundManifest, List<String> segmentNames) {
     this.foundManifest = foundManifest;
-    this.unlistedNames = segmentNames;
+    this.unlistedNames = new TreeSet<>(segmentNames);
     this.fileSystem = fileSystem;
     this.manifest = manifest;
   }
@@ -79,10 +100,12 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   private void openListedSegments() throws IOException {
-    for (Segment segment : manifest.segments()) {
+    for (Segment segment : manifest.listAllSegments()) {
       if (!unlistedNames.remove(segment.getFileName())) {
         throw new CorruptionException("WAL file " + segment.getFileName() + " is missing");
       }
+    }
+    for (Segment segment : manifest.segments()) {
       long sizeBytes = openFile(segment).getSizeBytes();
       if (sizeBytes < segment.sizeBytes()) {
         throw new CorruptionException(
@@ -109,7 +132,29 @@ final class SegmentFiles implements AutoCloseable {
   /** Makes {@code newManifest} durable, and only then visible to writers. */
   void commitManifest(Manifest newManifest) throws IOException {
     fileSystem.replaceFile(Manifest.FILE_NAME, newManifest.encode());
-    manifest = newManifest;
+    synchronized (this) {
+      List<Segment> oldSegments = manifest.segments();
+      manifest = newManifest;
+      openArchivedSegments.addAll(oldSegments);
+      openArchivedSegments.removeIf(segment -> !newManifest.isArchived(segment));
+      closeExcessFiles();
+    }
+  }
+
+  private void closeExcessFiles() throws IOException {
+    Iterator<Segment> segments = openArchivedSegments.iterator();
+    while (openArchivedSegments.size() > MAX_OPEN_ARCHIVED_FILES) {
+      closeFile(segments.next());
+      segments.remove();
+    }
+  }
+
+  private synchronized void closeFile(Segment segment) throws IOException {
+    BlockFile file = filesById.remove(segment.fileId());
+    cachedFileIds.remove(segment.fileId());
+    if (file != null) {
+      file.close();
+    }
   }
 
   BlockFile openFile(Segment segment) throws IOException {
@@ -118,17 +163,55 @@ final class SegmentFiles implements AutoCloseable {
     return file;
   }
 
+  private synchronized BlockFile openCachedFile(Segment segment) throws IOException {
+    BlockFile file = fileSystem.openCachedFile(segment.getFileName());
+    filesById.put(segment.fileId(), file);
+    cachedFileIds.add(segment.fileId());
+    return file;
+  }
+
+  void recordReferencedBytes(long sizeBytes) {
+    referencedBytes.add(sizeBytes);
+  }
+
+  /**
+   * Chooses whether a segment that is still unwritten goes through the page cache. Direct and
+   * cached access to the same data are not reliably coherent, so the choice lasts for all writes.
+   */
+  private synchronized void selectAccessMode(Segment segment) throws IOException {
+    boolean isCached = referencedBytes.sumThenReset() >= segment.sizeBytes() / MIN_CACHED_DIVISOR;
+    if (!isClosed && isCached != cachedFileIds.contains(segment.fileId())) {
+      closeFile(segment);
+      if (isCached) {
+        openCachedFile(segment);
+      }
+    }
+  }
+
   BlockFile getFile(Segment segment) throws IOException {
     BlockFile file = filesById.get(segment.fileId());
-    if (file == null) {
+    return file != null ? file : reopenFile(segment);
+  }
+
+  /** Opening the file of a segment that is no longer listed would create it again. */
+  private synchronized BlockFile reopenFile(Segment segment) throws IOException {
+    if (isClosed || !manifest.containsSegment(segment)) {
       throw new ClosedChannelException();
+    }
+    BlockFile file = filesById.get(segment.fileId());
+    if (file == null) {
+      boolean isArchived = manifest.isArchived(segment);
+      file = isArchived ? openCachedFile(segment) : openFile(segment);
+      if (isArchived) {
+        openArchivedSegments.add(segment);
+        closeExcessFiles();
+      }
     }
     return file;
   }
 
   void deleteFile(Segment segment) throws IOException {
-    getFile(segment).close();
-    filesById.remove(segment.fileId());
+    closeFile(segment);
     fileSystem.deleteFile(segment.getFileName());
   }
 
@@ -177,10 +260,15 @@ final class SegmentFiles implements AutoCloseable {
 
   private boolean tryRead(Segment segment, long position, ByteBuffer destination)
       throws IOException {
+    BlockFile file = getFile(segment);
     try {
-      getFile(segment).read(destination, position - segment.startPosition());
+      file.read(destination, position - segment.startPosition());
       return true;
     } catch (IOException e) {
+      if (!file.equals(filesById.get(segment.fileId()))) {
+        // Another thread has closed the file.
+        return tryRead(segment, position, destination);
+      }
       if (CorruptionException.isUnreadable(e)) {
         return false;
       }
@@ -212,6 +300,9 @@ final class SegmentFiles implements AutoCloseable {
           getFile(segment).sync();
           segment = manifest.findSegment(position);
         }
+        if (position == segment.startPosition()) {
+          selectAccessMode(segment);
+        }
         int length = (int) Math.min(usedBytes - offset, segment.getEndPosition() - position);
         getFile(segment).write(buffer.slice(offset, length), position - segment.startPosition());
         offset += length;
@@ -222,7 +313,8 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     for (Map.Entry<Long, BlockFile> entry : filesById.entrySet()) {
       try {
         entry.getValue().close();

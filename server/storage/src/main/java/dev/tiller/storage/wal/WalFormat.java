@@ -21,6 +21,16 @@ final class WalFormat {
 
   private WalFormat() {}
 
+  /**
+   * Returns the position after {@code dataBytes} from {@code position} and the stamps among them.
+   */
+  static long getPositionAfter(long position, long dataBytes, int sectorBytes) {
+    int dataBytesPerSector = sectorBytes - STAMP_BYTES;
+    long overflowBytes = Math.max(0, dataBytes - (-position & (sectorBytes - 1)));
+    long stampCount = (overflowBytes + dataBytesPerSector - 1) / dataBytesPerSector;
+    return position + dataBytes + stampCount * STAMP_BYTES;
+  }
+
   static long alignDown(long position, int unitBytes) {
     return position - position % unitBytes;
   }

@@ -6,16 +6,20 @@ import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a log that no process has open, and changes no file. Not thread-safe. */
-public final class WalReader implements AutoCloseable {
+public final class WalReader implements PayloadSource, AutoCloseable {
   private final SegmentFiles files;
   private final RecordReader reader;
+  private final ByteBuffer rangeWindow;
   private final long endPosition;
 
-  private WalReader(SegmentFiles files, ByteBuffer window, long endPosition) {
+  private WalReader(SegmentFiles files, FileSystem fileSystem, int windowBytes, long endPosition) {
     this.files = files;
-    this.reader = new RecordReader(files, window, 0);
+    this.reader = new RecordReader(files, fileSystem.allocateBuffer(windowBytes), 0);
+    this.rangeWindow = fileSystem.allocateBuffer(windowBytes);
     this.endPosition = endPosition;
   }
 
@@ -29,7 +33,7 @@ public final class WalReader implements AutoCloseable {
             new WalRecovery(settings, fileSystem, files).readRecords(replayHandler).endPosition();
         endMarker.checkEnd(endPosition, replayHandler);
         replayHandler.onReplayEnded(files.getManifest().getReleasedPosition(), endPosition);
-        return new WalReader(files, fileSystem.allocateBuffer(settings.bufferBytes()), endPosition);
+        return new WalReader(files, fileSystem, settings.bufferBytes(), endPosition);
       } catch (IOException | RuntimeException e) {
         files.close();
         throw e;
@@ -50,6 +54,11 @@ public final class WalReader implements AutoCloseable {
     } catch (IOException e) {
       throw new StorageException("cannot read the WAL from position " + position, e);
     }
+  }
+
+  @Override
+  public List<byte @Nullable []> readRanges(List<PayloadRange> ranges, Runnable onProgress) {
+    return new RangeReader(files, rangeWindow).readRanges(ranges, onProgress);
   }
 
   @Override

@@ -22,10 +22,9 @@ import org.jspecify.annotations.Nullable;
  * written and synced while the next fills.
  *
  * <p>Positions are positive and increase. A crash keeps a prefix of the records that includes every
- * durable one. Thread-safe. Only {@link #open}, {@link #read}, {@link #readAll} and {@link #close}
- * block.
+ * durable one. Thread-safe. Only {@link #open}, {@link #close} and the reads block.
  */
-public final class WriteAheadLog implements AutoCloseable {
+public final class WriteAheadLog implements PayloadSource, AutoCloseable {
   /** The largest payload of one record, independent of the segment and buffer sizes. */
   public static final int MAX_RECORD_BYTES = WalFormat.MAX_RECORD_BYTES;
 
@@ -155,7 +154,24 @@ public final class WriteAheadLog implements AutoCloseable {
     return new WalUsage(
         appendPosition - startPosition,
         manifest.getAllocatedBytes(),
+        manifest.getArchivedBytes(),
         allocator.hasAllocationFailed() || failedMarkerWrite.get() != null);
+  }
+
+  public SegmentReferences getReferences() {
+    return allocator.getReferences();
+  }
+
+  /** Counts bytes that will be read again. While they are many, the log uses the page cache. */
+  public void recordReferencedBytes(long sizeBytes) {
+    files.recordReferencedBytes(sizeBytes);
+  }
+
+  /** Raises {@link WalSettings#maxSpareBytes}, for a log whose segments are freed in bursts. */
+  public void setExtraSpareBytes(long sizeBytes) {
+    if (!stopped) {
+      allocator.setExtraSpareBytes(sizeBytes);
+    }
   }
 
   /** Repeats an allocation that failed for lack of space. The host calls this periodically. */
@@ -184,7 +200,7 @@ public final class WriteAheadLog implements AutoCloseable {
     isEndMarkerRequired = isRequired;
   }
 
-  /** Allows the space of all records before {@code position} to be reused. */
+  /** Allows the space of the records before {@code position} to be reused, unless referenced. */
   public void release(long position) {
     if (position > appendPosition) {
       throw new IllegalArgumentException(
@@ -225,11 +241,26 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  @Override
+  public List<byte @Nullable []> readRanges(List<PayloadRange> ranges, Runnable onProgress) {
+    ByteBuffer window = takeReadBuffer();
+    try {
+      return new RangeReader(files, window).readRanges(ranges, onProgress);
+    } finally {
+      readBuffers.add(window);
+    }
+  }
+
+  private ByteBuffer takeReadBuffer() {
+    ByteBuffer pooled = readBuffers.poll();
+    return pooled != null
+        ? pooled
+        : environment.fileSystem().allocateBuffer(settings.bufferBytes());
+  }
+
   private List<ByteString> readRecords(long[] positions) {
     long endPosition = durablePosition;
-    ByteBuffer pooled = readBuffers.poll();
-    ByteBuffer window =
-        pooled != null ? pooled : environment.fileSystem().allocateBuffer(settings.bufferBytes());
+    ByteBuffer window = takeReadBuffer();
     try {
       RecordReader reader =
           new RecordReader(files, window, READ_AHEAD_BLOCK_COUNT * settings.blockBytes());

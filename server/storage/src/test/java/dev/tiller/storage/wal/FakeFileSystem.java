@@ -66,7 +66,21 @@ final class FakeFileSystem implements FileSystem {
 
   @Override
   public FakeFile openFile(String name) {
-    return files.computeIfAbsent(name, unused -> new FakeFile());
+    FakeFile file = files.computeIfAbsent(name, unused -> new FakeFile());
+    file.isOpen = true;
+    file.isCached = false;
+    return file;
+  }
+
+  @Override
+  public FakeFile openCachedFile(String name) {
+    FakeFile file = openFile(name);
+    file.isCached = true;
+    return file;
+  }
+
+  long countOpenFiles() {
+    return files.values().stream().filter(file -> file.isOpen).count();
   }
 
   @Override
@@ -112,6 +126,8 @@ final class FakeFileSystem implements FileSystem {
     byte[] content = new byte[0];
     long unreadableOffset = -1;
     boolean failsAllReads;
+    boolean isOpen;
+    boolean isCached;
 
     /** Reads from this offset on succeed without the disk. */
     long cachedOffset = Long.MAX_VALUE;
@@ -156,6 +172,8 @@ final class FakeFileSystem implements FileSystem {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      isOpen = false;
+    }
   }
 }

@@ -64,7 +64,7 @@ class WriteAheadLogTest {
   @Test
   void idleLogPreallocatesOneMinimumSegment() {
     assertThat(fixture.log.getUsage())
-        .isEqualTo(new WalUsage(0, SETTINGS.minSegmentBytes(), false));
+        .isEqualTo(new WalUsage(0, SETTINGS.minSegmentBytes(), 0, false));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tiller.simulator.cluster;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.broker.Broker;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.shard.RowKey;
@@ -7,6 +8,7 @@ import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.transport.buffer.BufferTracker;
 import java.util.ArrayList;
@@ -46,7 +48,7 @@ public final class ReplicaInspector {
       if (broker == null
           || replicas == null
           || !broker.getReplicaHost().isReady()
-          || machine.getDisk().hasDamagedRows()) {
+          || hasDamagedRows(machine)) {
         return false;
       }
       for (ReplicaStatus replica : replicas) {
@@ -160,7 +162,7 @@ public final class ReplicaInspector {
 
   private @Nullable String findDifference() {
     for (SimulatedBroker machine : cluster.listBrokers()) {
-      if (machine.getDisk().hasDamagedRows()) {
+      if (hasDamagedRows(machine)) {
         return machine + " has not replaced its damaged store";
       }
     }
@@ -186,13 +188,26 @@ public final class ReplicaInspector {
     return null;
   }
 
+  private static boolean hasDamagedRows(SimulatedBroker machine) {
+    if (machine.getDisk().hasDamagedRows() || machine.findBroker() == null) {
+      return machine.getDisk().hasDamagedRows();
+    }
+    try {
+      machine
+          .getStoredRows()
+          .scan(ByteString.EMPTY, ByteString.fromHex("ff"), Integer.MAX_VALUE, Long.MAX_VALUE);
+      return false;
+    } catch (CorruptionException damagedValue) {
+      return true;
+    }
+  }
+
   private static List<KeyValue> readRows(SimulatedBroker machine, ClusterStatus.Shard shard) {
     List<KeyValue> rows = new ArrayList<>();
     for (int table = 1; table <= RowKey.MAX_TABLE; table++) {
       rows.addAll(
           machine
-              .getDisk()
-              .getStore()
+              .getStoredRows()
               .scan(
                   RowKeys.encodeBound(table, shard.startKey()),
                   RowKeys.encodeBound(table, shard.endKey()),

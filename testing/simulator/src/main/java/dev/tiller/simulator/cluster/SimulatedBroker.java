@@ -6,6 +6,8 @@ import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
+import dev.tiller.replication.list.ListReader;
+import dev.tiller.replication.list.ValueReader;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.simulator.disk.SimulatedDisk;
 import dev.tiller.simulator.network.SimulatedNetwork;
@@ -14,6 +16,7 @@ import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.storage.StorageException;
+import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
@@ -26,6 +29,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -66,6 +70,7 @@ public final class SimulatedBroker {
   private final List<SimulatedThread> loops = new ArrayList<>();
   private SimulatedProcess process;
   private @Nullable Broker broker;
+  private @Nullable WriteAheadLog wal;
   private boolean removed;
   private int quarantineCount;
 
@@ -114,6 +119,11 @@ public final class SimulatedBroker {
   /** Returns the running broker, or null. */
   public @Nullable Broker findBroker() {
     return process.isAlive() ? broker : null;
+  }
+
+  /** Returns the checkpointed rows of the running broker, with the values that are in its WAL. */
+  CheckpointReader getStoredRows() {
+    return new ListReader(disk.getStore(), new ValueReader(Objects.requireNonNull(wal), () -> {}));
   }
 
   /** Starts a process unless one is running. */
@@ -250,7 +260,10 @@ public final class SimulatedBroker {
               FlushPacer.NONE,
               shared.meters(),
               SimulatedBroker.this::onFatalError);
-      return WriteAheadLog.open(shared.settings().wal(), environment, replayHandler);
+      WriteAheadLog opened =
+          WriteAheadLog.open(shared.settings().wal(), environment, replayHandler);
+      wal = opened;
+      return opened;
     }
 
     @Override

@@ -38,6 +38,7 @@ public final class SimulatedDisk {
   private long capacityBytes = Long.MAX_VALUE;
   private boolean syncFailing;
   private boolean bitFlipped;
+  private boolean hadRecordDamaged;
   private @Nullable SimulatedStore replacementStore;
 
   public SimulatedDisk(Scheduler scheduler) {
@@ -53,6 +54,9 @@ public final class SimulatedDisk {
   }
 
   public CheckpointStore createReplacementStore() {
+    if (!bitFlipped && !hadRecordDamaged) {
+      scheduler.reportViolation("a broker found damage on a disk that was never corrupted");
+    }
     replacementStore = new SimulatedStore(this);
     return replacementStore;
   }
@@ -106,11 +110,13 @@ public final class SimulatedDisk {
    * adds it there.
    */
   public void damageRow(KeyRange range, Set<ByteString> usedKeys) {
+    hadRecordDamaged = true;
     store.damageRow(range, usedKeys, scheduler.getRandom());
   }
 
   /** Flips a bit in a recent WAL record of a shard. The broker must be stopped. */
   public void damageWalRecord(int shardId, WalSettings settings) {
+    hadRecordDamaged = true;
     new WalDamage(files, settings, new SimulatedDisk(scheduler))
         .flipBitInRecord(shardId, scheduler.getRandom());
   }
