@@ -54,7 +54,12 @@ public record ScenarioContext(
 
   /** Starts brokers with 3 GiB of heap each, as {@code tiller bench} does. */
   public LocalCluster startLargeHeapCluster(int brokerCount) throws IOException {
-    return startCluster(brokerCount, broker -> broker.addJvmFlags(LARGE_MEMORY_FLAGS));
+    return startLargeHeapCluster(brokerCount, broker -> {});
+  }
+
+  /** Does the same, and applies {@code customizer} to each broker. */
+  public LocalCluster startLargeHeapCluster(int brokerCount, Consumer<LocalBroker> customizer) throws IOException {
+    return startCluster(brokerCount, customizer.andThen(broker -> broker.addJvmFlags(LARGE_MEMORY_FLAGS)));
   }
 
   /** Starts brokers on one CPU each, and moves this process to the other CPUs if enough remain. */

@@ -1,5 +1,6 @@
 package dev.tiller.verifier.scenario;
 
+import dev.tiller.verifier.scenario.cluster.FailoverScenario;
 import dev.tiller.verifier.scenario.cluster.BrokerLossScenario;
 import dev.tiller.verifier.scenario.cluster.ControllerOutageScenario;
 import dev.tiller.verifier.scenario.cluster.FleetFaultsScenario;
@@ -76,7 +77,9 @@ public final class Scenarios {
         new PausedBrokerScenario(18, 30),
         new PausedBrokerScenario(300, 400),
         new WideQueueScenario(),
-        new BrokerLossScenario(),
+        new FailoverScenario(FailoverScenario.Load.RELATIVE_TO_PEAK),
+ new FailoverScenario(FailoverScenario.Load.FIXED),
+ new BrokerLossScenario(),
         new ZoneLossScenario(),
         new RollingRestartScenario(),
         new RollingUpgradeScenario(),
