@@ -244,6 +244,7 @@ public final class Broker {
     environment
         .meterRegistry()
         .gauge("tiller.backup.age.seconds", agent, ControlAgent::getBackupAgeSeconds);
+    leaderChanges.addListener(environment.controlLoop(), agent::applyLeaderChange);
     agent.start();
     environment.controlLoop().execute(watches::maintainWatches);
     WaitSampler controlWaits = new WaitSampler(environment.controlLoop(), host.getWaitLog());

@@ -17,8 +17,6 @@ import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The status names each broker that is up but has a fault. */
 class BrokerFaultTest {
@@ -91,9 +89,6 @@ class BrokerFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each election restarts the wait of 1.5 s for a stopped broker's heartbeat",
-      withExceptions = AssertionFailedError.class)
   void answersBetweenElections1SecondApartWhileABrokerIsStopped() {
     verifyAnswerBetweenElections(1000);
   }

@@ -139,6 +139,10 @@ final class Election {
     return position.isBefore(latestCandidatePosition) ? latestCandidatePosition : position;
   }
 
+  void expireTimerAtNextTick() {
+    timerStartTick = currentTick - timeoutTicks;
+  }
+
   void cancelCampaign() {
     role = Role.FOLLOWER;
   }

@@ -93,6 +93,9 @@ public final class RaftNode {
       leader.onTick();
       if (leader.shouldStepDown()) {
         becomeFollower();
+        // The pre-vote tells the followers that still hear this replica that it no longer leads.
+        // It waits for a tick, since a heartbeat that arrived after it would undo that.
+        election.expireTimerAtNextTick();
       }
     } else if (election.advanceTimer()) {
       follower.forgetLeader();
@@ -113,7 +116,7 @@ public final class RaftNode {
     } else if (body instanceof AppendResponse response && isCurrentTerm && leader != null) {
       leader.onAppendResponse(message, response);
     } else if (body instanceof VoteRequest request) {
-      election.onVoteRequest(message, request, hasActiveLeader());
+      onVoteRequest(message, request);
     } else if (body instanceof VoteResponse response) {
       election.onVoteResponse(
           log.isSuperseded(message) ? message.withVerification(Verification.UNVERIFIED) : message,
@@ -490,6 +493,17 @@ public final class RaftNode {
     election.onLeaderContact();
     local.setHasAllCommittedEntries(false);
     follower.onAppendRequest(message.senderId(), request);
+  }
+
+  private void onVoteRequest(RaftMessage message, VoteRequest request) {
+    // A leader sent its own pre-votes in an earlier term, so this one has stepped down.
+    boolean isFromFormerLeader =
+        message.senderId() == follower.getLeaderId() && message.term() == getTerm();
+    election.onVoteRequest(message, request, hasActiveLeader() && !isFromFormerLeader);
+    if (isFromFormerLeader) {
+      // It may receive nothing, so this replica campaigns even if it has granted the request.
+      onConnectionReset(message.senderId());
+    }
   }
 
   private boolean hasActiveLeader() {

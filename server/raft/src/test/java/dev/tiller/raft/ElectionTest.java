@@ -47,6 +47,19 @@ class ElectionTest {
   }
 
   @Test
+  void leaderThatReceivesNothingIsReplacedAsSoonAsItStepsDown() {
+    long[] durationsMs =
+        measureFailovers(
+            3,
+            failingCluster -> {
+              failingCluster.dropFilter = envelope -> envelope.receiverId() == 1;
+              failingCluster.waitUntil(() -> failingCluster.getNode(1).getRole() != Role.LEADER);
+            });
+
+    assertThat(durationsMs[P99_INDEX]).isLessThan(1300);
+  }
+
+  @Test
   void preVoteThatPrecedesTheVotersOwnResetIsGrantedWithoutARepetition() {
     // Replica 3 has the shorter log and, like one with an incomplete log, requests no pre-vote.
     cluster.dropFilter = envelope -> envelope.involves(1) && envelope.involves(3);

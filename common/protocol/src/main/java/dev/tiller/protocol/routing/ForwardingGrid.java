@@ -28,6 +28,8 @@ public final class ForwardingGrid {
   /** How long requests to a broker stay direct after a large one or a failure. */
   private static final int DIRECT_INTERVAL_MS = 5000;
 
+  private static final int FORWARDERS_PER_SLOW_FORWARDER = 3;
+
   private final ConnectionPool pool;
   private final RoutingTable table;
   private final Map<Integer, Long> directUntilMs = new HashMap<>();
@@ -38,8 +40,7 @@ public final class ForwardingGrid {
    */
   private final Set<Integer> suspectedIds = new HashSet<>();
 
-  /** The brokers that forward nothing until the given time. */
-  private final Map<Integer, Long> avoidedUntilMs = new HashMap<>();
+  private final Map<String, Forwarder> forwardersByAddress = new HashMap<>();
 
   private int[] brokerIds = {};
   private int ownIndex = -1;
@@ -89,26 +90,45 @@ public final class ForwardingGrid {
       return;
     }
     String forwarder = ownIndex < 0 ? null : findForwarder(targetId, body);
-    if (forwarder == null || pool.isUnreachable(forwarder) || pool.isUnreachable(address)) {
+    if (forwarder == null
+        || getForwarder(forwarder).isAvoided()
+        || pool.isUnreachable(forwarder)
+        || pool.isUnreachable(address)) {
       pool.send(address, shardId, body, handler);
       return;
     }
-    pool.send(
-        forwarder,
-        shardId,
-        new ForwardedRequest(targetId, body),
-        response -> {
-          if (response.hasFailure()
-              && (response.getFailure().getForwardingFailed() || pool.isUnreachable(forwarder))) {
-            probeBroker(targetId, address);
-          }
-          handler.onResponse(response);
-        });
+    getForwarder(forwarder)
+        .sendRequest(
+            shardId,
+            new ForwardedRequest(targetId, body),
+            response -> {
+              if (response.hasFailure()
+                  && (response.getFailure().getForwardingFailed()
+                      || pool.isUnreachable(forwarder))) {
+                probeBroker(targetId, address);
+              }
+              handler.onResponse(response);
+            });
   }
 
-  /** Sends directly for a while what would go through {@code brokerId}. */
-  void avoidForwarder(int brokerId) {
-    avoidedUntilMs.put(brokerId, pool.getLoop().getMonotonicMs() + DIRECT_INTERVAL_MS);
+  /** Sends directly for a while what would go through {@code address}. */
+  void avoidForwarder(String address) {
+    if (ownIndex >= 0) {
+      getForwarder(address).avoidForMs(DIRECT_INTERVAL_MS);
+    }
+  }
+
+  private Forwarder getForwarder(String address) {
+    return forwardersByAddress.computeIfAbsent(
+        address, unused -> new Forwarder(pool, address, this::onSlowForwarder));
+  }
+
+  /** If many forwarders are slow, the cause is load, which direct connections would increase. */
+  private void onSlowForwarder(Forwarder forwarder) {
+    long avoidedCount = forwardersByAddress.values().stream().filter(Forwarder::isAvoided).count();
+    if (avoidedCount <= width / FORWARDERS_PER_SLOW_FORWARDER) {
+      forwarder.avoidForMs(DIRECT_INTERVAL_MS);
+    }
   }
 
   boolean isSuspected(int brokerId) {
@@ -120,7 +140,8 @@ public final class ForwardingGrid {
       bypassForwarder(targetId);
     }
     int targetIndex = Arrays.binarySearch(brokerIds, targetId);
-    if (targetIndex < 0 || isBefore(directUntilMs.get(targetId))) {
+    Long untilMs = directUntilMs.get(targetId);
+    if (targetIndex < 0 || (untilMs != null && pool.getLoop().getMonotonicMs() < untilMs)) {
       return null;
     }
     int index = ownIndex - ownIndex % width + targetIndex % width;
@@ -128,15 +149,7 @@ public final class ForwardingGrid {
       // The last row is incomplete, so the column comes first.
       index = targetIndex - targetIndex % width + ownIndex % width;
     }
-    return index == ownIndex
-            || index == targetIndex
-            || isBefore(avoidedUntilMs.get(brokerIds[index]))
-        ? null
-        : table.findAddress(brokerIds[index]);
-  }
-
-  private boolean isBefore(@Nullable Long endMs) {
-    return endMs != null && pool.getLoop().getMonotonicMs() < endMs;
+    return index == ownIndex || index == targetIndex ? null : table.findAddress(brokerIds[index]);
   }
 
   /** Once the ping has its outcome, the pool knows whether the broker is reachable from here. */

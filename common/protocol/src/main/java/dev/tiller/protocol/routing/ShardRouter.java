@@ -112,9 +112,10 @@ public final class ShardRouter {
       // Routing tables still name the deposed leader.
       shard.confirmTarget();
     }
-    grid.avoidForwarder(change.getDeposedLeaderId());
+
     String deposedAddress = table.findAddress(change.getDeposedLeaderId());
     if (deposedAddress != null) {
+      grid.avoidForwarder(deposedAddress);
       pool.onLeaderDeposed(deposedAddress, change.getShardId());
     }
   }

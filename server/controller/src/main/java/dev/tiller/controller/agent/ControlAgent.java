@@ -12,6 +12,7 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LeaderChange;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Catalog;
@@ -158,6 +159,11 @@ public final class ControlAgent implements AutoCloseable {
     } else {
       loop.execute(() -> synchronizer.refreshFromController(answer));
     }
+  }
+
+  /** Reports an election that deposed a leader. Call it on the agent's loop. */
+  public void applyLeaderChange(LeaderChange change) {
+    context.client().applyLeaderChange(change);
   }
 
   /** Returns the broker's ID, or 0 until it has joined. */

@@ -20,6 +20,7 @@ import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.LeaderChange;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.Network;
@@ -105,6 +106,10 @@ final class ControlClient {
       Consumer<MetadataUpdate> onSuccess,
       Consumer<Failure> onFailure) {
     fetchPages(source, new PageAssembler(baseVersion), onSuccess, onFailure);
+  }
+
+  void applyLeaderChange(LeaderChange change) {
+    locator.applyLeaderChange(change);
   }
 
   boolean isDirectlyConnected(String address) {

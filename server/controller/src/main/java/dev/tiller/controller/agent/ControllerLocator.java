@@ -7,6 +7,7 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.ResponseHandler;
+import dev.tiller.protocol.wire.LeaderChange;
 import dev.tiller.protocol.wire.Request;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +52,15 @@ final class ControllerLocator {
           }
           handler.onResponse(response);
         });
+  }
+
+  /** Redirects the requests, including those that wait at the controller's deposed leader. */
+  void applyLeaderChange(LeaderChange change) {
+    BrokerRecord deposed = metadata.findBroker(change.getDeposedLeaderId());
+    if (change.getShardId() == RouteKeys.CONTROLLER_SHARD_ID && deposed != null) {
+      targetId = change.getLeaderId();
+      pool.onLeaderDeposed(deposed.getAddress(), change.getShardId());
+    }
   }
 
   /** A broker can answer pings while the loop of its controller replica is stalled. */

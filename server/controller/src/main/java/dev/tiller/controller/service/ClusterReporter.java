@@ -24,8 +24,8 @@ import java.util.Set;
 
 /** Describes brokers and shards for operators. Owned by the shard's loop. */
 final class ClusterReporter {
-  /** A running broker detects a silent previous leader within this time after an election. */
-  private static final int RECONNECTION_MS = 1000;
+  /** A running broker learns of an election, and connects to the winner, within this time. */
+  private static final int RECONNECTION_MS = 300;
 
   /** Well below the timeout of a request, which the broker timeout may exceed. */
   private static final int MAX_HEARTBEAT_WAIT_MS = 3000;

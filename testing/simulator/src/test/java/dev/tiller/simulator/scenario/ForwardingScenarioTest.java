@@ -12,8 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** In a grid of three brokers, the first forwards between the other two. */
 class ForwardingScenarioTest {
@@ -66,9 +64,6 @@ class ForwardingScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a failed forwarder is bypassed",
-      withExceptions = AssertionFailedError.class)
   void transfersBypassASlowForwarder() {
     Pipeline pipeline = createPipelines().findFirst().orElseThrow();
     placeLeaders(pipeline);

@@ -58,8 +58,10 @@ public record ScenarioContext(
   }
 
   /** Does the same, and applies {@code customizer} to each broker. */
-  public LocalCluster startLargeHeapCluster(int brokerCount, Consumer<LocalBroker> customizer) throws IOException {
-    return startCluster(brokerCount, customizer.andThen(broker -> broker.addJvmFlags(LARGE_MEMORY_FLAGS)));
+  public LocalCluster startLargeHeapCluster(int brokerCount, Consumer<LocalBroker> customizer)
+      throws IOException {
+    return startCluster(
+        brokerCount, customizer.andThen(broker -> broker.addJvmFlags(LARGE_MEMORY_FLAGS)));
   }
 
   /** Starts brokers on one CPU each, and moves this process to the other CPUs if enough remain. */

@@ -1,8 +1,8 @@
 package dev.tiller.verifier.scenario;
 
-import dev.tiller.verifier.scenario.cluster.FailoverScenario;
 import dev.tiller.verifier.scenario.cluster.BrokerLossScenario;
 import dev.tiller.verifier.scenario.cluster.ControllerOutageScenario;
+import dev.tiller.verifier.scenario.cluster.FailoverScenario;
 import dev.tiller.verifier.scenario.cluster.FleetFaultsScenario;
 import dev.tiller.verifier.scenario.cluster.GrowAndShrinkScenario;
 import dev.tiller.verifier.scenario.cluster.OverloadedShardScenario;
@@ -78,8 +78,8 @@ public final class Scenarios {
         new PausedBrokerScenario(300, 400),
         new WideQueueScenario(),
         new FailoverScenario(FailoverScenario.Load.RELATIVE_TO_PEAK),
- new FailoverScenario(FailoverScenario.Load.FIXED),
- new BrokerLossScenario(),
+        new FailoverScenario(FailoverScenario.Load.FIXED),
+        new BrokerLossScenario(),
         new ZoneLossScenario(),
         new RollingRestartScenario(),
         new RollingUpgradeScenario(),

@@ -1,14 +1,15 @@
 package dev.tiller.verifier.scenario.cluster;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.cluster.ChildProcess;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.tiller.verifier.fault.FaultInjector;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import dev.tiller.verifier.cluster.PeriodicPause;
-import dev.tiller.verifier.Waiting;
+import dev.tiller.verifier.fault.FaultInjector;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /** A failure of one broker, and the longest stall that it may cause. */
 enum BrokerFailure {
   PAUSE(500),
@@ -53,7 +54,8 @@ enum BrokerFailure {
         yield injector::restoreTraffic;
       }
       case FLAPPING -> startFlapping(injector);
-      case STARVATION -> new PeriodicPause(broker, STARVATION_PAUSE_MS, STARVATION_PERIOD_MS)::close;
+      case STARVATION ->
+          new PeriodicPause(broker, STARVATION_PAUSE_MS, STARVATION_PERIOD_MS)::close;
       case SIGTERM -> {
         CompletableFuture<?> exit = process.terminate();
         yield () -> {

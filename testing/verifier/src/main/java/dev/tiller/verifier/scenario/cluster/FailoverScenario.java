@@ -1,24 +1,25 @@
 package dev.tiller.verifier.scenario.cluster;
 
-import java.io.IOException;
-import java.util.ArrayList;
 import dev.tiller.client.admin.ClusterStatus;
-import java.util.Comparator;
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
 import dev.tiller.verifier.fault.FaultInjector;
-import java.time.Instant;
-import java.util.List;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
-import java.util.Locale;
-import dev.tiller.verifier.scenario.scale.PeakSearch;
+import dev.tiller.verifier.measurement.StepResult;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;
-import dev.tiller.verifier.measurement.StepResult;
+import dev.tiller.verifier.scenario.scale.PeakSearch;
 import dev.tiller.verifier.workload.WorkloadBuilder;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
 /** Subjects one broker of three to each {@link BrokerFailure} in turn, under the main job. */
 public final class FailoverScenario implements Scenario {
   private static final int FIXED_SENDS_PER_SECOND = 20_000;
@@ -55,7 +56,8 @@ public final class FailoverScenario implements Scenario {
   public void run(ScenarioContext context, ScenarioReport report) throws IOException {
     List<FaultInjector> injectors = new ArrayList<>();
     try (LocalCluster cluster =
-            context.startLargeHeapCluster(3, broker -> injectors.add(FaultInjector.attach(broker)));
+            context.startLargeHeapCluster(
+                3, broker -> injectors.add(FaultInjector.attach(broker)));
         ClusterOperator operator = new ClusterOperator(cluster)) {
       double rate = chooseRate(context, report, cluster);
       report.addFigure("failover.sends_per_s", rate);
@@ -90,7 +92,8 @@ public final class FailoverScenario implements Scenario {
       context.warmUp(cluster, report);
       return context.applyScale(FIXED_SENDS_PER_SECOND);
     }
-    StepResult peak = new PeakSearch(context, report, cluster).findPeak(new WorkloadBuilder("peak"));
+    StepResult peak =
+        new PeakSearch(context, report, cluster).findPeak(new WorkloadBuilder("peak"));
     return PEAK_FRACTION * peak.commitsPerS() / COMMITS_PER_SEND;
   }
 
@@ -109,7 +112,11 @@ public final class FailoverScenario implements Scenario {
             if (shard.leaderId() != leaderId) {
               isSpread = false;
               // A refused transfer is requested again by the next poll.
-              operator.getAdmin().transferLeader(shard.shardId(), leaderId).exceptionally(failure -> null).join();
+              operator
+                  .getAdmin()
+                  .transferLeader(shard.shardId(), leaderId)
+                  .exceptionally(failure -> null)
+                  .join();
             }
           }
           return isSpread;
