@@ -11,7 +11,8 @@ import tiller
 CONCURRENCY = 256
 INDEX_BYTES = 4
 urls = sys.argv[1]
-message_count, body_bytes, key_count, round_count = map(int, sys.argv[2:])
+message_count, body_bytes, key_count, round_count = map(int, sys.argv[2:6])
+is_sequential = sys.argv[6:] == ["sequential"]
 
 
 def send_messages(client, queue):
@@ -22,7 +23,8 @@ def send_messages(client, queue):
     assert client.get_queue(queue)["stored_total"] == message_count
 
 
-def process_messages(client, dispatch, billing):
+def process_messages(client, dispatch, billing, queues, **options):
+    """Drains `queues`, and returns the commits per second."""
     finished = threading.Event()
     commit_numbers = count(1)
     errors = []
@@ -37,19 +39,19 @@ def process_messages(client, dispatch, billing):
             transaction.send(billing, message.key, message.body)
 
     def on_commit(message, error):
-        if not error and next(commit_numbers) == 2 * message_count:
+        if not error and next(commit_numbers) == len(queues) * message_count:
             finished.set()
 
     def on_error(error, message):
         errors.append(error)
         finished.set()
 
-    for queue in (dispatch, billing):
-        client.start_worker(
-            queue, handle_message, concurrency=CONCURRENCY, on_commit=on_commit, on_error=on_error
-        )
+    start_time = time.monotonic()
+    for queue in queues:
+        client.start_worker(queue, handle_message, on_commit=on_commit, on_error=on_error, **options)
     finished.wait()
     assert not errors, errors
+    return round(len(queues) * message_count / (time.monotonic() - start_time))
 
 
 for _ in range(round_count):
@@ -57,8 +59,10 @@ for _ in range(round_count):
         queues = [client.put_queue(str(uuid.uuid4()))["name"] for _ in range(2)]
         start_time = time.monotonic()
         send_messages(client, queues[0])
-        sent_time = time.monotonic()
-        process_messages(client, *queues)
-        send_rate = message_count / (sent_time - start_time)
-        commit_rate = 2 * message_count / (time.monotonic() - sent_time)
-        print(f"Python: {send_rate:.0f} sends/s, {commit_rate:.0f} commits/s", flush=True)
+        send_rate = message_count / (time.monotonic() - start_time)
+        if is_sequential:
+            rates = [process_messages(client, *queues, [queue], max_run_length=1) for queue in queues]
+            print(f"Python: {rates[0]} commits/s with an output, {rates[1]} without", flush=True)
+        else:
+            commit_rate = process_messages(client, *queues, queues, concurrency=CONCURRENCY)
+            print(f"Python: {send_rate:.0f} sends/s, {commit_rate} commits/s", flush=True)

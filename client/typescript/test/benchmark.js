@@ -7,7 +7,8 @@ import { Client } from "tiller-client";
 const CONCURRENCY = 256;
 const INDEX_BYTES = 4;
 const urls = process.argv[2];
-const [messageCount, bodyBytes, keyCount, roundCount] = process.argv.slice(3).map(Number);
+const [messageCount, bodyBytes, keyCount, roundCount] = process.argv.slice(3, 7).map(Number);
+const isSequential = process.argv[7] === "sequential";
 
 async function sendMessages(client, queue) {
   const body = Buffer.alloc(bodyBytes, 0xff);
@@ -21,7 +22,8 @@ async function sendMessages(client, queue) {
   assert.equal((await client.getQueue(queue)).stored_total, messageCount);
 }
 
-function processMessages(client, dispatch, billing) {
+/** Drains `queues`, and returns the commits per second. */
+async function processMessages(client, [dispatch, billing], queues, options) {
   const handleMessage = ({ queue, key, body }, transaction) => {
     const index = body.readInt32BE();
     const state = transaction.state;
@@ -32,13 +34,16 @@ function processMessages(client, dispatch, billing) {
       transaction.send(billing, key, body);
     }
   };
-  return new Promise((resolve, onError) => {
+  const expectedCount = queues.length * messageCount;
+  const startTime = performance.now();
+  await new Promise((resolve, onError) => {
     let commitCount = 0;
-    const onCommit = (message, error) => !error && ++commitCount === 2 * messageCount && resolve();
-    for (const queue of [dispatch, billing]) {
-      client.startWorker(queue, handleMessage, { concurrency: CONCURRENCY, onCommit, onError });
+    const onCommit = (message, error) => !error && ++commitCount === expectedCount && resolve();
+    for (const queue of queues) {
+      client.startWorker(queue, handleMessage, { ...options, onCommit, onError });
     }
   });
+  return Math.round((1000 * expectedCount) / (performance.now() - startTime));
 }
 
 for (let round = 0; round < roundCount; round++) {
@@ -47,10 +52,14 @@ for (let round = 0; round < roundCount; round++) {
   await Promise.all(queues.map((queue) => client.putQueue(queue)));
   const startTime = performance.now();
   await sendMessages(client, queues[0]);
-  const sentTime = performance.now();
-  await processMessages(client, ...queues);
-  const sendRate = Math.round((1000 * messageCount) / (sentTime - startTime));
-  const commitRate = Math.round((2000 * messageCount) / (performance.now() - sentTime));
-  console.log(`TypeScript: ${sendRate} sends/s, ${commitRate} commits/s`);
+  const sendRate = Math.round((1000 * messageCount) / (performance.now() - startTime));
+  if (isSequential) {
+    const firstRate = await processMessages(client, queues, [queues[0]], { maxRunLength: 1 });
+    const secondRate = await processMessages(client, queues, [queues[1]], { maxRunLength: 1 });
+    console.log(`TypeScript: ${firstRate} commits/s with an output, ${secondRate} without`);
+  } else {
+    const commitRate = await processMessages(client, queues, queues, { concurrency: CONCURRENCY });
+    console.log(`TypeScript: ${sendRate} sends/s, ${commitRate} commits/s`);
+  }
   await client.close();
 }
