@@ -15,14 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks requests against {@link Limits}. Each method returns the refusal, or null if valid. */
 public final class Validation {
-  private static final Pattern NAME =
-      Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.:-]{0," + (Limits.MAX_NAME_LENGTH - 1) + "}");
-
   private Validation() {}
 
   /** Checks a name. {@code kind} says what it names, such as "queue". */
   public static @Nullable Failure checkName(String kind, String name) {
-    if (NAME.matcher(name).matches()) {
+    if (isValidName(name)) {
       return null;
     }
     String excerpt = name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH));
@@ -31,6 +28,19 @@ public final class Validation {
         ("%s name \"%s\" must have 1 to %d characters from A-Z a-z 0-9 _ . : - and start with a"
                 + " letter, digit or underscore")
             .formatted(kind, excerpt.replaceAll("\\p{Cc}", "?"), Limits.MAX_NAME_LENGTH));
+  }
+
+  /** Every timer of a commit has a name, for which a regular expression is too slow. */
+  private static boolean isValidName(String name) {
+    boolean isValid = !name.isEmpty() && name.length() <= Limits.MAX_NAME_LENGTH;
+    for (int index = 0; isValid && index < name.length(); index++) {
+      char character = name.charAt(index);
+      isValid =
+          (character < 0x80 && Character.isLetterOrDigit(character))
+              || character == '_'
+              || (index > 0 && ".:-".indexOf(character) >= 0);
+    }
+    return isValid;
   }
 
   /** Checks an unsigned queue ID of a request, which has 31 bits. */

@@ -72,6 +72,23 @@ class TimerTest {
   }
 
   @Test
+  void newTimerNeedsNoReadAndStoredOnesAreStillFound() {
+    commitTimers("old", setTimer("old", "deadline", 60_000));
+    failOver(1);
+    commitTimers("first", setTimer("first", "deadline", 60_000));
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.pauseReads(key -> key.table() == Tables.TIMER);
+
+    commitTimers("new", setTimer("new", "deadline", 60_000));
+
+    assertThat(store.resumeReads()).isZero();
+    for (String key : List.of("old", "first", "new")) {
+      commitTimers(key, cancelTimer(key, "deadline"));
+    }
+    assertNoRowIsLeft();
+  }
+
+  @Test
   void timerCanSetItselfAgain() {
     commitTimers("k", setTimer("k", "poll", 100));
     cluster.loop.advanceMs(120);

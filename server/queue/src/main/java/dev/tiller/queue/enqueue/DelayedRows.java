@@ -1,5 +1,7 @@
 package dev.tiller.queue.enqueue;
 
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -48,33 +50,30 @@ public final class DelayedRows {
 
   /** Returns the lowest row key of the messages of {@code key} that are due at {@code dueMs}. */
   static RowKey getMessageBound(long routeKey, ByteString key, long dueMs) {
-    return Tables.createKey(Tables.DELAYED_MESSAGE, routeKey, prefixWithLength(key), dueMs);
+    ByteString suffix = createMessageKey(routeKey, key, dueMs, 0).suffix();
+    return new RowKey(Tables.DELAYED_MESSAGE, routeKey, suffix.substring(0, suffix.size() - Long.BYTES));
   }
 
   /** Returns the row key of the message to which an index row refers. */
   static RowKey getMessageKey(RowKey indexKey, DelayIndexRow reference) {
-    return new RowKey(
-        Tables.DELAYED_MESSAGE,
-        reference.getRouteKey(),
-        prefixWithLength(reference.getKey()).concat(indexKey.suffix()));
+    return createMessageKey(reference.getRouteKey(), reference.getKey(), getDueMs(indexKey), getNumber(indexKey));
   }
 
   /** Returns the row key of the delayed message to which a timer's row refers. */
   static RowKey getMessageKey(long routeKey, ByteString key, TimerRow timer) {
-    ByteString prefix = getMessageBound(routeKey, key, timer.getDueMs()).suffix();
-    return Tables.createKey(Tables.DELAYED_MESSAGE, routeKey, prefix, timer.getNumber());
+    return createMessageKey(routeKey, key, timer.getDueMs(), timer.getNumber());
   }
 
   /** Returns the wall clock due time within the key of a message row. */
   public static long getDueMs(RowKey messageKey) {
-    return getPosition(messageKey).asReadOnlyByteBuffer().getLong();
+    return Tables.readNumber(messageKey, messageKey.suffix().size() - POSITION_BYTES);
   }
 
   /**
    * Returns the shard's counter at the time when a message was written, from the key of either row.
    */
   static long getNumber(RowKey messageKey) {
-    return getPosition(messageKey).substring(Long.BYTES).asReadOnlyByteBuffer().getLong();
+    return Tables.readNumber(messageKey, messageKey.suffix().size() - Long.BYTES);
   }
 
   /** Returns the lowest key of a message row that {@code build} has not visited. */
@@ -85,13 +84,11 @@ public final class DelayedRows {
   /** Writes both rows of a message, and returns the key of the index row. */
   RowKey insertMessage(QueueState queue, TransferRecord record, long dueMs) {
     OutgoingMessage message = record.getMessage();
-    RowKey bound = getMessageBound(message.getRouteKey(), message.getKey(), dueMs);
     TransferRecord header =
         record.toBuilder().setMessage(message.toBuilder().clearDelayMs().clearBody()).build();
     Row row =
         new Row(
-            Tables.createKey(
-                bound.table(), bound.routeKey(), bound.suffix(), metadata.allocateNumber()),
+            createMessageKey(message.getRouteKey(), message.getKey(), dueMs, metadata.allocateNumber()),
             RowCodec.encodeRow(header, message.getBody()));
     store.insert(row.key(), row.value());
     QueueRow.Builder counts = queues.editCounts(queue);
@@ -169,15 +166,18 @@ public final class DelayedRows {
     return RowCodec.parseRow(DelayIndexRow.parser(), row.value());
   }
 
+  private static RowKey createMessageKey(long routeKey, ByteString key, long dueMs, long number) {
+    ByteBuffer suffix = ByteBuffer.allocate(Short.BYTES + key.size() + POSITION_BYTES);
+    key.copyTo(suffix.putShort(Shorts.checkedCast(key.size())));
+    suffix.putLong(dueMs).putLong(number);
+    return new RowKey(Tables.DELAYED_MESSAGE, routeKey, UnsafeByteOperations.unsafeWrap(suffix.array()));
+  }
+
   private static RowKey getIndexKey(QueueState queue, RowKey messageKey) {
     return new RowKey(Tables.DELAY_INDEX, queue.range.start(), getPosition(messageKey));
   }
 
   private static ByteString getPosition(RowKey messageKey) {
     return messageKey.suffix().substring(messageKey.suffix().size() - POSITION_BYTES);
-  }
-
-  private static ByteString prefixWithLength(ByteString key) {
-    return ByteString.copyFrom(Shorts.toByteArray(Shorts.checkedCast(key.size()))).concat(key);
   }
 }

@@ -54,7 +54,7 @@ final class RecordCache {
             store,
             runtime.range,
             IdempotencyTables.RECORDS.id(),
-            RecordCache::computeFilterKey,
+            AbsentRowDetector::hashRowKey,
             filter,
             runtime.sizes);
   }
@@ -81,7 +81,7 @@ final class RecordCache {
   /** Adds or replaces an acquired record in the open batch. */
   void writeRecord(Entry entry, IdempotencyRecordRow row) {
     if (entry.row == null) {
-      absentRecords.onRowWritten(computeFilterKey(entry.rowKey));
+      absentRecords.onRowWritten(AbsentRowDetector.hashRowKey(entry.rowKey));
       store.insert(entry.rowKey, row.toByteString());
     } else {
       store.put(entry.rowKey, row.toByteString());
@@ -90,7 +90,7 @@ final class RecordCache {
   }
 
   private void loadRecord(Entry entry) {
-    if (absentRecords.isAbsent(entry.rowKey.routeKey(), computeFilterKey(entry.rowKey))) {
+    if (absentRecords.isAbsent(entry.rowKey.routeKey(), AbsentRowDetector.hashRowKey(entry.rowKey))) {
       absentRecords.onAbsentRowRead();
       return;
     }
@@ -103,9 +103,5 @@ final class RecordCache {
           }
           entry.onRead(value);
         });
-  }
-
-  private static long computeFilterKey(RowKey rowKey) {
-    return Long.rotateLeft(rowKey.routeKey(), Integer.SIZE) ^ rowKey.suffix().hashCode();
   }
 }

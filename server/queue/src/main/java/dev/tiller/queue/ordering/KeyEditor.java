@@ -52,7 +52,7 @@ public final class KeyEditor {
     this.states = states;
     this.loadSampler = loadSampler;
     recentArrivals = new RecentArrivals(metadata);
-    timerRows = new TimerRows(runtime.store);
+    timerRows = new TimerRows(runtime);
     ttls = new MessageTtls(runtime.catalog, metadata, keys.getQueues());
   }
 

@@ -1,5 +1,7 @@
 package dev.tiller.queue.ordering;
 
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.AbsentRowDetector;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -57,7 +59,9 @@ public final class TimerRows {
     }
 
     private void onRead(@Nullable ByteString value) {
-      if (value != null && !written) {
+      if (value == null) {
+        absentRows.onAbsentRowRead();
+      } else if (!written) {
         row = RowCodec.parseRow(TimerRow.parser(), value);
       }
       List<DependentTask> readWaiters = requireNonNull(waiters);
@@ -67,10 +71,14 @@ public final class TimerRows {
   }
 
   private final RowStore store;
+  private final AbsentRowDetector absentRows;
   private final Map<RowKey, Pin> pins = new HashMap<>();
 
-  TimerRows(RowStore store) {
-    this.store = store;
+  TimerRows(ShardRuntime runtime) {
+    store = runtime.store;
+    absentRows =
+        new AbsentRowDetector(
+            store, runtime.range, Tables.TIMER, AbsentRowDetector::hashRowKey, runtime.stateFilter, runtime.sizes);
   }
 
   /** Returns the row key of the timer {@code name} of an ordering key. */
@@ -94,14 +102,23 @@ public final class TimerRows {
       pin.waiters.add(operation);
     }
     if (pin.pinCount++ == 0) {
-      store.beginLookup(rowKey.table(), rowKey.routeKey()).writeBytes(rowKey.suffix());
-      switch (store.endLookup()) {
-        case FOUND -> pin.onRead(store.getFoundValue().copyToByteString());
-        case ABSENT -> pin.onRead(null);
-        case NOT_IN_MEMORY -> store.get(rowKey, pin::onRead);
-      }
+      loadRow(pin);
     }
     return pin;
+  }
+
+  private void loadRow(Pin pin) {
+    RowKey rowKey = pin.rowKey;
+    if (absentRows.isAbsent(rowKey.routeKey(), AbsentRowDetector.hashRowKey(rowKey))) {
+      pin.onRead(null);
+      return;
+    }
+    store.beginLookup(rowKey.table(), rowKey.routeKey()).writeBytes(rowKey.suffix());
+    switch (store.endLookup()) {
+      case FOUND -> pin.onRead(store.getFoundValue().copyToByteString());
+      case ABSENT -> pin.onRead(null);
+      case NOT_IN_MEMORY -> store.get(rowKey, pin::onRead);
+    }
   }
 
   /** Returns the value of a pinned row, or null if there is no such timer. */
@@ -114,6 +131,9 @@ public final class TimerRows {
   /** Replaces a row, or deletes it if {@code row} is null. */
   public void writeRow(RowKey rowKey, @Nullable TimerRow row) {
     Pin pin = pins.get(rowKey);
+    if (row != null) {
+      absentRows.onRowWritten(AbsentRowDetector.hashRowKey(rowKey));
+    }
     if (row == null) {
       store.delete(rowKey);
     } else if (pin != null && pin.waiters == null && pin.row == null) {

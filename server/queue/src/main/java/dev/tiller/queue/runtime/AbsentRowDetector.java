@@ -55,6 +55,11 @@ public final class AbsentRowDetector {
     cursor = endKey;
   }
 
+  /** Returns the filter key of a table that has several rows per route key. */
+  public static long hashRowKey(RowKey rowKey) {
+    return Long.rotateLeft(rowKey.routeKey(), Integer.SIZE) ^ rowKey.suffix().hashCode();
+  }
+
   /** Returns true only if no row has these keys, committed or not. */
   public boolean isAbsent(long routeKey, long filterKey) {
     return routeKey < cursor.routeKey()

@@ -107,6 +107,15 @@ public final class Tables {
 
   /** Returns the number with which the suffix of {@code key} starts. */
   public static long getLeadingNumber(RowKey key) {
-    return key.suffix().asReadOnlyByteBuffer().getLong();
+    return readNumber(key, 0);
+  }
+
+  /** Returns the number at {@code offset} in the suffix of {@code key}. */
+  public static long readNumber(RowKey key, int offset) {
+    long number = 0;
+    for (int index = offset; index < offset + Long.BYTES; index++) {
+      number = (number << Byte.SIZE) | Byte.toUnsignedLong(key.suffix().byteAt(index));
+    }
+    return number;
   }
 }
