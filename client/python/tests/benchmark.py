@@ -48,7 +48,9 @@ def process_messages(client, dispatch, billing, queues, **options):
 
     start_time = time.monotonic()
     for queue in queues:
-        client.start_worker(queue, handle_message, on_commit=on_commit, on_error=on_error, **options)
+        client.start_worker(
+            queue, handle_message, on_commit=on_commit, on_error=on_error, **options
+        )
     finished.wait()
     assert not errors, errors
     return round(len(queues) * message_count / (time.monotonic() - start_time))
@@ -61,7 +63,9 @@ for _ in range(round_count):
         send_messages(client, queues[0])
         send_rate = message_count / (time.monotonic() - start_time)
         if is_sequential:
-            rates = [process_messages(client, *queues, [queue], max_run_length=1) for queue in queues]
+            rates = [
+                process_messages(client, *queues, [queue], max_run_length=1) for queue in queues
+            ]
             print(f"Python: {rates[0]} commits/s with an output, {rates[1]} without", flush=True)
         else:
             commit_rate = process_messages(client, *queues, queues, concurrency=CONCURRENCY)

@@ -10,7 +10,6 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.MessageOptions;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks requests against {@link Limits}. Each method returns the refusal, or null if valid. */

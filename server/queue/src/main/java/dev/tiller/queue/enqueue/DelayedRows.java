@@ -1,9 +1,8 @@
 package dev.tiller.queue.enqueue;
 
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.QueueState;
@@ -21,6 +20,7 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 
 /**
  * Writes the rows of delayed messages and their counts. A message row is under its route key, so it
@@ -51,12 +51,14 @@ public final class DelayedRows {
   /** Returns the lowest row key of the messages of {@code key} that are due at {@code dueMs}. */
   static RowKey getMessageBound(long routeKey, ByteString key, long dueMs) {
     ByteString suffix = createMessageKey(routeKey, key, dueMs, 0).suffix();
-    return new RowKey(Tables.DELAYED_MESSAGE, routeKey, suffix.substring(0, suffix.size() - Long.BYTES));
+    return new RowKey(
+        Tables.DELAYED_MESSAGE, routeKey, suffix.substring(0, suffix.size() - Long.BYTES));
   }
 
   /** Returns the row key of the message to which an index row refers. */
   static RowKey getMessageKey(RowKey indexKey, DelayIndexRow reference) {
-    return createMessageKey(reference.getRouteKey(), reference.getKey(), getDueMs(indexKey), getNumber(indexKey));
+    return createMessageKey(
+        reference.getRouteKey(), reference.getKey(), getDueMs(indexKey), getNumber(indexKey));
   }
 
   /** Returns the row key of the delayed message to which a timer's row refers. */
@@ -88,7 +90,8 @@ public final class DelayedRows {
         record.toBuilder().setMessage(message.toBuilder().clearDelayMs().clearBody()).build();
     Row row =
         new Row(
-            createMessageKey(message.getRouteKey(), message.getKey(), dueMs, metadata.allocateNumber()),
+            createMessageKey(
+                message.getRouteKey(), message.getKey(), dueMs, metadata.allocateNumber()),
             RowCodec.encodeRow(header, message.getBody()));
     store.insert(row.key(), row.value());
     QueueRow.Builder counts = queues.editCounts(queue);
@@ -170,7 +173,8 @@ public final class DelayedRows {
     ByteBuffer suffix = ByteBuffer.allocate(Short.BYTES + key.size() + POSITION_BYTES);
     key.copyTo(suffix.putShort(Shorts.checkedCast(key.size())));
     suffix.putLong(dueMs).putLong(number);
-    return new RowKey(Tables.DELAYED_MESSAGE, routeKey, UnsafeByteOperations.unsafeWrap(suffix.array()));
+    return new RowKey(
+        Tables.DELAYED_MESSAGE, routeKey, UnsafeByteOperations.unsafeWrap(suffix.array()));
   }
 
   private static RowKey getIndexKey(QueueState queue, RowKey messageKey) {

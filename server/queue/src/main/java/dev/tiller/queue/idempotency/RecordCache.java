@@ -90,7 +90,8 @@ final class RecordCache {
   }
 
   private void loadRecord(Entry entry) {
-    if (absentRecords.isAbsent(entry.rowKey.routeKey(), AbsentRowDetector.hashRowKey(entry.rowKey))) {
+    if (absentRecords.isAbsent(
+        entry.rowKey.routeKey(), AbsentRowDetector.hashRowKey(entry.rowKey))) {
       absentRecords.onAbsentRowRead();
       return;
     }

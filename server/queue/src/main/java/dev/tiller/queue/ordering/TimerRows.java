@@ -1,15 +1,15 @@
 package dev.tiller.queue.ordering;
 
-import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.runtime.AbsentRowDetector;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.TimerRow;
+import dev.tiller.queue.runtime.AbsentRowDetector;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
@@ -78,7 +78,12 @@ public final class TimerRows {
     store = runtime.store;
     absentRows =
         new AbsentRowDetector(
-            store, runtime.range, Tables.TIMER, AbsentRowDetector::hashRowKey, runtime.stateFilter, runtime.sizes);
+            store,
+            runtime.range,
+            Tables.TIMER,
+            AbsentRowDetector::hashRowKey,
+            runtime.stateFilter,
+            runtime.sizes);
   }
 
   /** Returns the row key of the timer {@code name} of an ordering key. */

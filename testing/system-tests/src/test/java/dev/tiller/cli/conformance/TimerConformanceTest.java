@@ -1,10 +1,10 @@
 package dev.tiller.cli.conformance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tiller.cli.conformance.FaultyProxy.Action;
 import dev.tiller.client.admin.QueueOptions;
 import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.api.Test;
 
 /** Timers, deferrals and TTLs in every client library. */
@@ -46,7 +46,9 @@ class TimerConformanceTest extends ConformanceFixture {
     runThroughProxy(
         TIMEOUT,
         (driver, proxy, output) -> {
-          TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(1).withLeaseDuration(Duration.ofSeconds(1)));
+          TestQueue input =
+              createQueue(
+                  QueueOptions.DEFAULT.withMaxAttempts(1).withLeaseDuration(Duration.ofSeconds(1)));
           proxy.setActions("/receive", Action.DROP_RESPONSE, Action.FORWARD);
           driver.sendMessages(input.createInput("k", "booking"));
           driver.startWorker(input.name, output.name);
