@@ -22,6 +22,7 @@ import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.VouchForDisk;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
 import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
 import dev.tiller.shard.replica.SplitPoint;
@@ -274,7 +275,11 @@ class ClusterOperationsTest {
 
   @Test
   void partialRoutingHasOnlyTheNamedShardAndItsBrokers() {
+    KeyRange range = cluster.shards.get(10).range;
+    GetRouting.Builder byRange = GetRouting.newBuilder();
+    byRange.addRangesBuilder().setStartKey(range.start()).setEndKey(range.end());
     Routing routing = requestRouting(GetRouting.newBuilder().addShardIds(10));
+    assertThat(requestRouting(byRange)).isEqualTo(routing);
 
     assertThat(routing.getPartial()).isTrue();
     assertThat(routing.getShardsList()).map(ShardRoute::getShardId).containsOnly(10);

@@ -1,6 +1,8 @@
 package dev.tiller.protocol.routing;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.BrokerRoute;
+import dev.tiller.protocol.wire.RouteKeyRange;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.protocol.wire.ShardRoute;
 import java.util.ArrayList;
@@ -13,8 +15,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brokers and shard ranges, merged from views of any age. Merging needs no versions, because a
- * shard keeps its start key for ever and its end key only decreases. Owned by one loop.
+ * Brokers and shard ranges, merged from views of any age. A shard keeps its start key for ever. Of
+ * two that overlap, the one with the higher range version is right, and with equal versions the one
+ * that starts later, which a split has created. Owned by one loop.
  */
 public final class RoutingTable {
   /** The objects and index entries of one shard or broker. */
@@ -73,22 +76,57 @@ public final class RoutingTable {
     for (BrokerRoute broker : routing.getBrokersList()) {
       addresses.put(broker.getBrokerId(), broker.getAddress());
     }
-    boolean endKeyChanged = false;
+    boolean isChanged = false;
     for (ShardRoute route : routing.getShardsList()) {
       ShardLocation shard =
           shardsById.computeIfAbsent(route.getShardId(), shardId -> new ShardLocation(route));
-      endKeyChanged |= route.getEndKey() < shard.getEndKey();
+      long endKey = shard.getEndKey();
+      long rangeVersion = shard.getRangeVersion();
       shard.applyRoute(route);
+      isChanged |= shard.getEndKey() != endKey || shard.getRangeVersion() != rangeVersion;
     }
-    if (shardsById.size() == sortedShards.length) {
-      return endKeyChanged;
+    if (!isChanged && shardsById.size() == sortedShards.length) {
+      return false;
     }
-    sortedShards = shardsById.values().toArray(ShardLocation[]::new);
-    Arrays.sort(sortedShards, Comparator.comparingLong(ShardLocation::getStartKey));
+    ShardLocation[] previousShards = sortedShards;
+    sortedShards = resolveOverlaps();
     startKeys = Arrays.stream(sortedShards).mapToLong(ShardLocation::getStartKey).toArray();
-    for (int index = 1; index < sortedShards.length; index++) {
-      sortedShards[index - 1].limitEndKey(startKeys[index]);
+    return isChanged || !Arrays.equals(sortedShards, previousShards);
+  }
+
+  /** Returns the ranges between known shards that no known shard holds. */
+  List<RouteKeyRange> listGaps() {
+    List<RouteKeyRange> gaps = new ArrayList<>();
+    for (int index = 0; index < sortedShards.length; index++) {
+      long startKey = sortedShards[index].getEndKey();
+      long endKey = index + 1 < startKeys.length ? startKeys[index + 1] : RouteKeys.END_KEY;
+      if (startKey < endKey) {
+        gaps.add(RouteKeyRange.newBuilder().setStartKey(startKey).setEndKey(endKey).build());
+      }
     }
-    return true;
+    return gaps;
+  }
+
+  /** Shortens the parents of splits, removes retired shards, and returns the others in order. */
+  private ShardLocation[] resolveOverlaps() {
+    List<ShardLocation> candidates = new ArrayList<>(shardsById.values());
+    candidates.sort(
+        Comparator.comparingLong(ShardLocation::getStartKey)
+            .thenComparingLong(shard -> -shard.getRangeVersion()));
+    List<ShardLocation> shards = new ArrayList<>(candidates.size());
+    ShardLocation previous = null;
+    for (ShardLocation shard : candidates) {
+      if (previous != null && shard.getStartKey() < previous.getEndKey()) {
+        if (shard.getRangeVersion() < previous.getRangeVersion()) {
+          shard.limitEndKey(shard.getStartKey());
+          shardsById.remove(shard.getShardId());
+          continue;
+        }
+        previous.limitEndKey(shard.getStartKey());
+      }
+      shards.add(shard);
+      previous = shard;
+    }
+    return shards.toArray(ShardLocation[]::new);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.protocol.routing;
 
+import dev.tiller.protocol.wire.RouteKeyRange;
 import dev.tiller.protocol.wire.ShardRoute;
 import java.util.List;
 
@@ -11,6 +12,7 @@ public final class ShardLocation {
   private final int shardId;
   private final long startKey;
   private long endKey;
+  private long rangeVersion;
   private List<Integer> replicaIds = List.of();
   private int targetId;
   private boolean targetConfirmed;
@@ -19,6 +21,7 @@ public final class ShardLocation {
     shardId = route.getShardId();
     startKey = route.getStartKey();
     endKey = route.getEndKey();
+    rangeVersion = route.getRangeVersion();
   }
 
   public int getShardId() {
@@ -30,7 +33,7 @@ public final class ShardLocation {
     return startKey;
   }
 
-  /** Returns the exclusive end of the range, which only decreases. */
+  /** Returns the exclusive end of the range. The range of a retired shard is empty. */
   public long getEndKey() {
     return endKey;
   }
@@ -44,8 +47,21 @@ public final class ShardLocation {
     return replicaIds;
   }
 
+  long getRangeVersion() {
+    return rangeVersion;
+  }
+
+  RouteKeyRange getRange() {
+    return RouteKeyRange.newBuilder().setStartKey(startKey).setEndKey(endKey).build();
+  }
+
   void applyRoute(ShardRoute route) {
-    limitEndKey(route.getEndKey());
+    if (route.getRangeVersion() > rangeVersion) {
+      rangeVersion = route.getRangeVersion();
+      endKey = route.getEndKey();
+    } else if (route.getRangeVersion() == rangeVersion) {
+      limitEndKey(route.getEndKey());
+    }
     if (route.getReplicaIdsCount() > 0) {
       replicaIds = route.getReplicaIdsList();
     }

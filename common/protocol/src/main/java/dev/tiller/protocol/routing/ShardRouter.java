@@ -38,7 +38,7 @@ public final class ShardRouter {
   private final List<Runnable> rangeListeners = new ArrayList<>();
 
   /** The shards whose target has failed since the last refresh. */
-  private final Set<Integer> failedShardIds = new LinkedHashSet<>();
+  private final Set<ShardLocation> failedShards = new LinkedHashSet<>();
 
   private @Nullable ClientWatches watches;
   private int relayIndex;
@@ -127,10 +127,14 @@ public final class ShardRouter {
     }
   }
 
-  /** Asks the next broker for its view, unless one was asked very recently. */
+  /**
+   * Asks the next broker for the table's gaps, or for everything if it has none, unless one was
+   * asked very recently.
+   */
   public void refreshRouting() {
     if (isRefreshDue()) {
-      refreshRoutingFrom(brokers.chooseForRefresh(), Set.of());
+      refreshRoutingFrom(
+          brokers.chooseForRefresh(), GetRouting.newBuilder().addAllRanges(table.listGaps()));
     }
   }
 
@@ -256,9 +260,10 @@ public final class ShardRouter {
     switch (failure.getCode()) {
       case NOT_LEADER -> followLeaderHint(shard, failure.getLeaderId(), address);
       case WRONG_SHARD -> {
-        // The broker that split the shard is the first to know both halves.
+        // The broker that split the shard is the first to know its parts. Every caller of the
+        // shard arrives here at once, so each asks only for the range that it took for the shard's.
         if (isRefreshDue()) {
-          refreshRoutingFrom(address, Set.of());
+          refreshRoutingFrom(address, GetRouting.newBuilder().addRanges(shard.getRange()));
         }
       }
       default -> {
@@ -295,10 +300,15 @@ public final class ShardRouter {
     }
     // The shard may have moved away from all the replicas that the table lists. An election is far
     // more likely, and makes every router of the cluster arrive here, so this refresh is small.
-    failedShardIds.add(shard.getShardId());
+    failedShards.add(shard);
     if (loop.getMonotonicMs() >= nextFailoverRefreshMs && isRefreshDue()) {
       nextFailoverRefreshMs = loop.getMonotonicMs() + getSettings().pingIntervalMs();
-      refreshRoutingFrom(brokers.chooseForRefresh(), failedShardIds);
+      GetRouting.Builder request = GetRouting.newBuilder();
+      // Only its range finds the successor of a retired shard.
+      failedShards.forEach(
+          failed -> request.addShardIds(failed.getShardId()).addRanges(failed.getRange()));
+      failedShards.clear();
+      refreshRoutingFrom(brokers.chooseForRefresh(), request);
     }
     if (!isUsable(shard.getTargetId())) {
       requestRelay(shard.getTargetId(), brokers.findConnectedAddress(relayIndex++));
@@ -314,11 +324,9 @@ public final class ShardRouter {
     return loop.getMonotonicMs() >= nextRefreshMs;
   }
 
-  /** Asks for the routes of {@code shardIds}, or for all if it is empty. */
-  private void refreshRoutingFrom(String address, Set<Integer> shardIds) {
+  private void refreshRoutingFrom(String address, GetRouting.Builder request) {
     nextRefreshMs = loop.getMonotonicMs() + getSettings().maxRetryDelayMs();
-    GetRouting.Builder request = GetRouting.newBuilder().addAllShardIds(shardIds);
-    failedShardIds.clear();
+
     pool.send(address, Request.newBuilder().setGetRouting(request), this::onRoutingResponse);
   }
 

@@ -10,6 +10,7 @@ import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.LookupQueue;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.RouteKeyRange;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.InMemoryNetwork;
@@ -30,6 +31,7 @@ class ShardRouterTest {
   private final Routing.Builder routing = Routing.newBuilder();
   private final List<String> lookupAddresses = new ArrayList<>();
   private final List<Call> refreshes = new ArrayList<>();
+  private FailureCode refusalCode = FailureCode.NOT_LEADER;
 
   @BeforeEach
   void startBrokers() {
@@ -76,6 +78,18 @@ class ShardRouterTest {
     assertThat(router.getTable().getAddresses()).hasSize(BROKER_COUNT);
   }
 
+  @Test
+  void splitRefreshesOnlyTheRangeOfItsShard() {
+    ShardRouter router = createConnectedRouter();
+    refusalCode = FailureCode.WRONG_SHARD;
+    router.sendToKey(2, Request.newBuilder(), response -> {});
+    loop.runUntilIdle();
+
+    assertThat(refreshes)
+        .flatExtracting(call -> call.getRequest().getGetRouting().getRangesList())
+        .containsExactly(RouteKeyRange.newBuilder().setStartKey(2).setEndKey(3).build());
+  }
+
   private ShardRouter createConnectedRouter() {
     ConnectionPool pool =
         new ConnectionPool(loop, network, Hello::getDefaultInstance, RouterSettings.DEFAULT);
@@ -95,7 +109,7 @@ class ShardRouterTest {
         lookupAddresses.add(address);
         call.fail(FailureCode.QUEUE_NOT_FOUND, "scripted");
       }
-      default -> call.fail(FailureCode.NOT_LEADER, "scripted");
+      default -> call.fail(refusalCode, "scripted");
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.tiller.protocol.wire.BrokerDescription;
 import dev.tiller.protocol.wire.CreateBackup;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetRouting;
 import dev.tiller.protocol.wire.LocalReplica;
 import dev.tiller.protocol.wire.LookupQueue;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -89,12 +90,12 @@ final class AgentRequestHandler {
     if (context.getClusterId().isEmpty()) {
       throw context.createNoClusterRefusal();
     }
-    List<Integer> shardIds = call.getRequest().getGetRouting().getShardIdsList();
+    GetRouting request = call.getRequest().getGetRouting();
     localView.pollReplicas(
         reports ->
             call.respond(
                 Response.newBuilder()
-                    .setRouting(PartialRouting.selectShards(localView.getRouting(), shardIds))));
+                    .setRouting(PartialRouting.selectShards(localView.getRouting(), request))));
   }
 
   private void lookUpQueue(Call call, LookupQueue request) {
