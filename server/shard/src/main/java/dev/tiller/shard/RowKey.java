@@ -53,6 +53,14 @@ public record RowKey(int table, long routeKey, ByteString suffix) implements Com
     if (routeKey != other.routeKey) {
       return Long.compare(routeKey, other.routeKey);
     }
-    return ByteString.unsignedLexicographicalComparator().compare(suffix, other.suffix);
+    // ByteString's own comparator allocates two iterators, and took a tenth of a restore.
+    int commonSize = Math.min(suffix.size(), other.suffix.size());
+    for (int index = 0; index < commonSize; index++) {
+      int order = Byte.compareUnsigned(suffix.byteAt(index), other.suffix.byteAt(index));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(suffix.size(), other.suffix.size());
   }
 }
