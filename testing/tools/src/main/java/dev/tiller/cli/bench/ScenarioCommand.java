@@ -7,7 +7,6 @@ import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;
-import dev.tiller.verifier.scenario.Scenarios;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;

@@ -2,9 +2,7 @@ package dev.tiller.verifier.scenario;
 
 import java.io.IOException;
 
-/**
- * A repeatable experiment on a local cluster, with stated criteria. {@link Scenarios} lists all.
- */
+/** A repeatable experiment on a local cluster, with stated criteria. */
 public interface Scenario {
   /** Returns the name on the command line. */
   String getName();

@@ -1,5 +1,6 @@
-package dev.tiller.verifier.scenario;
+package dev.tiller.cli.bench;
 
+import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.cluster.BrokerLossScenario;
 import dev.tiller.verifier.scenario.cluster.ControllerOutageScenario;
 import dev.tiller.verifier.scenario.cluster.FailoverScenario;
@@ -41,10 +42,10 @@ import dev.tiller.verifier.scenario.scale.SteadyDrainScenario;
 import java.util.List;
 
 /** The scenarios of {@code tiller scenario}. */
-public final class Scenarios {
+final class Scenarios {
   private Scenarios() {}
 
-  public static List<Scenario> listAll() {
+  static List<Scenario> listAll() {
     return List.of(
         new DedupStateScenario(),
         new FailoverStormScenario(FailoverStormScenario.Fault.KILL),
