@@ -1,27 +1,26 @@
 # Tails: waiting messages without key rows
 
-**Not in the product.** The code is in [tails.patch](tails.patch), against commit 83016dc8, with its tests and its part of `docs/internals/queue-internals.md`.
-It adds a stored format and has shown no higher rate.
-
 With workers 10 s behind (`workloads/freight-lag.json`), a commit cost about 150 µs instead of 40. Threads outside the loops took 83-91 µs of it.
 A waiting message had a key row and a message row at random positions on three replicas, a read of the absent key row when it was sent, several
 visits of `KeyPager`'s scans, a random read, and two tombstones.
 
 ## Options
 
-Only the chosen option was built. The others were rejected by reasoning.
+The first design kept one ordinary row per message, and gained little. The second, which is in the product, uses the store's lists.
 
-| Option | Result |
-|---|---|
-| Rows by key that are written without a read, and an index by arrival | Inspection and splits stay simple, but the two rows and the random read remain. |
-| Chunks of many messages | A log entry has only a few messages of each queue, so a chunk needs a second write of its bodies or a later reply. |
-| Admission copies every message to a message row | Simplest, but it writes each body to two more logs. |
-| Admission writes a message row that refers to the tail | It never copies, but a split must then find every reference. |
-| Several tails per queue, by range of route keys | Splits at their boundaries would be free. Reads get shorter, and the tails must be merged by age. Worth trying next. |
-| Inspection first admits the whole tail | One mechanism, but a peek of a large backlog would take minutes and rewrite it. |
-| **One row per message under consecutive positions; the key row refers to the row of its first message; an index of key fingerprints** | Chosen. It needs no new operation of the store. Each row still has a tombstone, though they are written in order. |
+| Question | Choice | Rejected |
+|---|---|---|
+| How a waiting message is stored | An append to a list, and one trim for many messages | An ordinary row under consecutive positions, measured below: it still had a tombstone and write-buffer work on three replicas. Chunks of many messages: an entry has only a few messages of each queue. |
+| Admission | The key row names the list's row. Two keys are ready at a time, so the row is usually written first with its lease. | A copy of every message, which logs each body again. A window of up to 1,024 ready keys, which wrote each key row once more. |
+| Knowing what to trim | A bitmap of admitted positions in the leader. A new leader sets all bits, and the copying of stragglers clears the wrong ones. | A sweep of the key rows at each election, with every referring key kept in memory |
+| Stragglers | Copied by age alone, after 10 to 20 s | A ratio of garbage, which needs a second rule for idle queues and new leaders |
+| Splits | Eight partitions by route key, merged by arrival number. A split's key moves to a partition's end. | One list, which a split must copy whole. A list that both halves share and filter: each half would have the whole size, so splits by size would not converge. |
+| Peek and key listing | In order of route keys, from an index whose fingerprints start with the route key's hash | The key rows and then the tail, which missed a message that was admitted between two pages |
+| `deliverable_keys` | A scan of the index, of at most 131,072 messages per partition | An exact count needs a record per waiting key, which is the cost that tails remove. |
 
-## Measurement
+Only the two designs were built. The other options were rejected by reasoning.
+
+## Measurement of the first design
 
 The change alone against its parent 1897cb4c, alternately on an idle machine: three brokers of 4 cores, 30,000 sends/s offered, 25 s of warm-up and 20 s measured.
 Every run verified all effects. The runs are short, and the measured build precedes two rebases.
@@ -59,25 +58,17 @@ The same setup with 15 s measured, on top of the patch that leaves large values 
 Both builds held 30,000 sends/s for 15-35 s, and then sends and commits fell together, with slow flushes and, in most runs, reads that waited 3-11 s. So the fall of the sends
 is not particular to tails, and the shared disk is the likely limit; no disk counters were taken. **The stalls are far longer with tails**, for an unknown reason. The first measurement had none above 2.5 s.
 
+The cause of those stalls was not isolated. Each scan of that design applied all held entries and searched the write buffers, and lists do neither.
+
 ## What went wrong
 
-- At first a page was due after a number of grants. A hot key's messages filled those pages, and a new key behind them waited for 150 grants. The count now restarts only when a key gets its first message.
-- Admission for a queue without workers would let a peek, which loads the queue, move messages behind its own cursor. It now waits for a subscription.
-- A page of copies must stop at a full batch.
-
-## Checks
-
-`tiller chaos` passed once, with 5 s of lag, 4 power losses, 4 kills, moves and splits. The simulator catches the planted bug `message-overtakes-tail` at its fourth seed.
-Of 1,500 seeds of an early build, 15 exceeded the entry size check, which then ignored the copies of topics, and one hit a race in the quota scan; both have since been fixed on their own. In one,
-a move never caught up with its shard's writes, of which tail rows were under 7%. Of the next 1,000, one had the quota's symptom.
-Of 1,000 on the patch's base, seed 4104684 failed because a paused broker was not drained, which was not examined.
-`DeliverableKeysTest`, `OldestAgeTest` and `QueueReportScenarioTest` test scans of key rows, so the patch keeps tails from starting in some of their cases.
+- At first a page was due after a number of grants. A hot key's messages filled those pages, and a new key behind them waited for 150 grants. The count now falls only when a key gets its first message.
+- Admission for a queue without workers would copy the messages of every key that has two. It waits for a subscription.
+- A split removed the child's partitions from memory, although reads of the old leader still ran until that batch had committed. One seed in 1,200 found it.
+- The quota's scan counted committed rows that were not yet trimmed, and did not repeat. Three seeds in 500 found it.
 
 ## What remains
 
-- Explain seed 4104684 and the long stalls, and measure with a disk per broker.
-- `KeyPager`'s cycles and `OldestMessageFinder` stay, because backlogs of earlier formats, splits and redrives still produce many key rows.
-- A split inside a queue copies its whole tail first. All rows of a tail have one route key, so they do not guide the choice of a split key by size.
+- `KeyPager`'s cycles and `OldestMessageFinder` stay, because backlogs of earlier formats, splits inside a partition and redrives still produce many key rows.
+- A partition is divided only when it is empty. After three halvings of a queue with a standing backlog, the next split copies a shard's whole tail.
 - A key whose messages are far apart in the tail gets shorter runs than before.
-- A description of a key reads 8 bytes per waiting message.
-- Not measured: `freight.json`, in which no tail starts while keys wait under 500 ms; a queue beside an idle backlog.

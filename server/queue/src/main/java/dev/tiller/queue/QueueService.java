@@ -151,6 +151,11 @@ public final class QueueService implements ShardService {
   }
 
   @Override
+  public List<Long> alignSplitKeys(List<Long> splitKeys) {
+    return shard == null ? splitKeys : shard.getTailTrimmer().alignSplitKeys(splitKeys);
+  }
+
+  @Override
   public long estimateBytesPerChild() {
     return shard == null ? 0 : shard.estimateBytesPerChild();
   }
@@ -161,6 +166,11 @@ public final class QueueService implements ShardService {
     if (!recovered || splitting || isOutboxStalled()) {
       runtime.waits.recordIncident(
           Incident.Kind.REFUSED_SPLIT, recovered ? "the outbox lags" : "the leader is recovering");
+      onPrepared.accept(false);
+      return;
+    }
+    if (!requireNonNull(shard).getTailTrimmer().closePartitions(splitKeys)) {
+      runtime.waits.recordIncident(Incident.Kind.REFUSED_SPLIT, "a tail must move first");
       onPrepared.accept(false);
       return;
     }

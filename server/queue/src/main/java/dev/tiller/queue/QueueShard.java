@@ -50,6 +50,8 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.LoadSampler;
 import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.TailAdmitter;
+import dev.tiller.queue.ordering.TailTrimmer;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.TransferSources;
@@ -69,6 +71,7 @@ import dev.tiller.queue.topic.TopicExpander;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.KeyRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Connects the parts of a queue service whose shard row has been read. */
@@ -77,6 +80,8 @@ final class QueueShard implements KeyListener {
   private final ShardMetadata metadata;
   private final KeyTable keys;
   private final KeyEditor editor;
+  private final TailAdmitter tailAdmitter;
+  private final TailTrimmer tailTrimmer;
   private final Outbox outbox;
   private final GrowthLimiter growth;
   private final TransferSources sources;
@@ -108,10 +113,12 @@ final class QueueShard implements KeyListener {
     KeyStates states = new KeyStates(runtime, keys);
     editor = new KeyEditor(runtime, metadata, keys, states, loadSampler);
 
+    tailAdmitter = new TailAdmitter(runtime, metadata, keys, states, editor.getTails(), this);
+    tailTrimmer = new TailTrimmer(runtime, keys, editor.getTails());
     outbox = new Outbox(runtime, metadata);
     sources = new TransferSources(runtime);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
-    QuotaTracker quotas = new QuotaTracker(runtime);
+    QuotaTracker quotas = new QuotaTracker(runtime, keys.getQueues());
     growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds, quotas);
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
@@ -142,7 +149,13 @@ final class QueueShard implements KeyListener {
             runtime,
             legacyDelays,
             new StateSweeper(
-                runtime, metadata, keys, states, writer.getDelayedMessages(), activity));
+                runtime,
+                metadata,
+                keys,
+                states,
+                editor.getTails(),
+                writer.getDelayedMessages(),
+                activity));
     commitWriter =
         new CommitWriter(
             runtime.store, keys, states, activity, leases, writer, outbox.getPrepares());
@@ -155,16 +168,11 @@ final class QueueShard implements KeyListener {
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds, staleMessages);
     subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
-    components.add(producers.trimmer);
-    components.add(producers.admin);
-    components.add(admission);
-    components.add(quotas);
-    components.add(deadLetterMover);
-    components.add(stateSweeps);
-    components.add(recordTrimmer);
+    Collections.addAll(components, tailAdmitter, tailTrimmer, producers.trimmer, producers.admin);
+    Collections.addAll(components, admission, quotas, deadLetterMover, stateSweeps, recordTrimmer);
     components.add(new ExcessDepthMonitor(runtime, keys.getQueues(), admission));
-    components.add(new QueueStatistics(runtime, metadata, keys, outbox, subscriptions));
-    components.add(new MessageSweeper(runtime, metadata, keys, editor.getTtls(), staleMessages));
+    components.add(
+        new MessageSweeper(runtime, metadata, keys, tailAdmitter, editor.getTtls(), staleMessages));
     addAdminComponents(holds, quotas);
 
     handlers = new RequestHandlers(runtime);
@@ -174,6 +182,7 @@ final class QueueShard implements KeyListener {
 
   /** Adds the last components. */
   private void addAdminComponents(HoldTracker holds, QuotaTracker quotas) {
+    components.add(new QueueStatistics(runtime, metadata, keys, outbox, subscriptions));
     QueuePurger purger =
         new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth, outbox);
     components.add(new MessagePeeker(runtime, keys, holds, outbox));
@@ -183,7 +192,7 @@ final class QueueShard implements KeyListener {
     components.add(new KeyResolver(runtime, keys, editor, growth));
     components.add(new PurgeHandler(runtime, metadata, outbox, purger));
     RedriveMover redriveMover =
-        new RedriveMover(runtime, keys, editor, writer, outbox, holds, growth);
+        new RedriveMover(runtime, keys, editor, tailAdmitter, writer, outbox, holds, growth);
     components.add(new RedriveHandler(runtime, metadata, outbox, redriveMover));
 
     // The cleaner needs the tables of all other components.
@@ -285,6 +294,10 @@ final class QueueShard implements KeyListener {
     return ready && outbox.isEmpty();
   }
 
+  TailTrimmer getTailTrimmer() {
+    return tailTrimmer;
+  }
+
   /** Returns the size of the rows of {@link #writeSplit} whose number has no small bound. */
   long estimateBytesPerChild() {
     return sources.estimateChildBytes() + metadata.getIssuers().getArchive().estimateChildBytes();
@@ -309,6 +322,16 @@ final class QueueShard implements KeyListener {
   @Override
   public void onQueueChanged(QueueState queue) {
     subscriptions.onQueueChanged(queue);
+  }
+
+  @Override
+  public void onTailChanged(QueueState queue) {
+    tailAdmitter.requestAdmission(queue);
+  }
+
+  @Override
+  public void onKeyTaken(KeyEntry entry) {
+    tailAdmitter.onKeyTaken(entry);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.Grant;
@@ -69,6 +70,8 @@ class DeliverableKeysTest {
 
   @Test
   void slowScanGivesALowerBoundAndThenCountsTheChangesDuringIt() {
+    // Without tails, the backlog is in key rows.
+    cluster.catalog.featureLevel = FeatureLevel.V3;
     cluster.sendToKeys(DISPATCH, "k", KEY_COUNT, 0);
     TestShard shard = cluster.getShard(DISPATCH);
     shard.store.pauseScans(key -> key.table() == Tables.KEY);

@@ -4,6 +4,7 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.QueueRank;
@@ -113,6 +114,8 @@ class OldestAgeTest {
   /** The oldest message has the highest route key, so a scan reads it last. */
   private void writeBacklog(int keyCount) {
     cluster = new TestCluster(TINY_SIZES, 16 << 20);
+    // Without tails, the backlog is in key rows.
+    cluster.catalog.featureLevel = FeatureLevel.V3;
     String lastKey =
         IntStream.range(0, keyCount)
             .mapToObj(index -> "oldest" + index)

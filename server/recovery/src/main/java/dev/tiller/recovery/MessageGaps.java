@@ -26,7 +26,7 @@ import java.util.Objects;
 final class MessageGaps {
   static final MessageGaps NONE = new MessageGaps(Map.of());
 
-  private record RemainingMessages(long headSequence, long count, boolean hasHead) {}
+  private record RemainingMessages(long firstRowSequence, long count, boolean hasHead) {}
 
   /** By the row key in {@link Tables#KEY}. */
   private final Map<RowKey, RemainingMessages> keysWithGaps;
@@ -54,12 +54,19 @@ final class MessageGaps {
           Objects.requireNonNullElseGet(
               sequencesByKey.remove(row.key()), LongSummaryStatistics::new);
       KeyRow key = RowCodec.parseRow(KeyRow.parser(), row.value());
+      long headSequence = key.getHeadSequence();
+      // No replica lacks a row of a tail.
+      boolean isHeadInTail = key.getHeadTailPosition() != 0;
+      if (isHeadInTail) {
+        sequences.accept(headSequence);
+      }
       if (sequences.getCount() < key.getMessageCount()) {
-        long headSequence = key.getHeadSequence();
         keysWithGaps.put(
             RowCodec.copyKey(row.key()),
             new RemainingMessages(
-                headSequence, sequences.getCount(), sequences.getMin() == headSequence));
+                headSequence + (isHeadInTail ? 1 : 0),
+                sequences.getCount(),
+                sequences.getMin() == headSequence));
       }
     }
     return new MessageGaps(keysWithGaps);
@@ -135,7 +142,7 @@ final class MessageGaps {
             return row;
           }
           long sequence =
-              remaining.headSequence() + messageCountsByKey.merge(owner, 1L, Long::sum) - 1;
+              remaining.firstRowSequence() + messageCountsByKey.merge(owner, 1L, Long::sum) - 1;
           return new Row(
               Tables.createKey(Tables.MESSAGE, owner.routeKey(), owner.suffix(), sequence),
               row.value());

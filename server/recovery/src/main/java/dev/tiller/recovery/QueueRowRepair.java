@@ -30,6 +30,9 @@ final class QueueRowRepair {
       queue.clearMessageCount().clearLeasedCount().clearParkedKeyCount().clearDelayedCount();
       queue.setMessageCountError(0);
     }
+    queues.forEach(
+        (routeKey, queue) ->
+            TailRepair.repairQueueRow(shard.range, rows, RouteKeys.getQueueId(routeKey), queue));
     for (Row row : rows.scanTable(Tables.KEY, shard.range)) {
       KeyRow key = RowCodec.parseRow(KeyRow.parser(), row.value());
       QueueRow.Builder queue = getQueue(shard, queues, row.key().routeKey());

@@ -9,12 +9,18 @@ import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.enqueue.DelayedRows;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.ordering.TailRow;
+import dev.tiller.queue.rows.KeyRow;
+import dev.tiller.queue.rows.TailPartitionRow;
+import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** Reads the messages and states of a replica whose other rows are too old to serve from. */
 public final class RowExporter {
@@ -37,19 +43,12 @@ public final class RowExporter {
   }
 
   void exportRows(RowScanner rows, KeyRange range) throws IOException {
+    exportTailRows(rows, range, true);
     for (Row row : scanExistingQueues(rows, Tables.MESSAGE, range)) {
-      long routeKey = row.key().routeKey();
       StoredMessage message = StoredMessage.readRow(SharedBuffer.copyOf(row.value()));
-      ByteString key = MessageGaps.getOwner(row.key()).suffix();
-      // A synthetic key never hashes to its route key.
-      boolean isKeyed = RouteKeys.ofKey(RouteKeys.getQueueId(routeKey), key) == routeKey;
-      sink.writeMessage(
-          getQueueName(row),
-          isKeyed ? key : ByteString.EMPTY,
-          message.content().copyHeaders(),
-          readBody(rows, routeKey, message),
-          0);
+      exportMessage(rows, row, MessageGaps.getOwner(row.key()), message);
     }
+    exportTailRows(rows, range, false);
     for (Row row : scanExistingQueues(rows, Tables.DELAYED_MESSAGE, range)) {
       OutgoingMessage message = DelayedRows.parseRecord(row.value()).getMessage();
       long delayMs = Math.max(0, DelayedRows.getDueMs(row.key()) - System.currentTimeMillis());
@@ -63,6 +62,48 @@ public final class RowExporter {
     for (Row row : scanExistingQueues(rows, Tables.STATE, range)) {
       sink.writeState(getQueueName(row), row.key().suffix(), row.value());
     }
+  }
+
+  /**
+   * A referenced row holds the first message of its key, and waiting ones follow its other rows.
+   */
+  private void exportTailRows(RowScanner rows, KeyRange range, boolean admitted)
+      throws IOException {
+    // A partition's rows are under its first route key, which may be below the range.
+    long queueStart = RouteKeys.getQueueStart(RouteKeys.getQueueId(range.start()));
+    KeyRange storedRange = new KeyRange(queueStart, range.end());
+    Map<Long, TailPartitionRow> partitions = TailRepair.readPartitions(rows, storedRange);
+    for (Row row : scanExistingQueues(rows, Tables.TAIL, storedRange)) {
+      TailRow tailRow = TailRow.wrapRow(row);
+      TailPartitionRow partition =
+          partitions.getOrDefault(row.key().routeKey(), TailPartitionRow.getDefaultInstance());
+      if (admitted == (tailRow.position() <= TailRepair.getCursor(partition))
+          && range.contains(tailRow.getRouteKey())
+          && (!admitted || isReferenced(rows, tailRow))) {
+        exportMessage(rows, row, tailRow.getOwnerRowKey(), tailRow.readMessage());
+      }
+    }
+  }
+
+  private static boolean isReferenced(RowScanner rows, TailRow tailRow) {
+    long routeKey = tailRow.getRouteKey();
+    return Iterables.any(
+        rows.scanTable(Tables.KEY, new KeyRange(routeKey, routeKey + 1)),
+        row ->
+            RowCodec.parseRow(KeyRow.parser(), row.value()).getHeadTailPosition()
+                == tailRow.position());
+  }
+
+  private void exportMessage(RowScanner rows, Row row, RowKey owner, StoredMessage message)
+      throws IOException {
+    // A synthetic key never hashes to its route key.
+    boolean isKeyed = RouteKeys.ofKey(getQueueId(row), owner.suffix()) == owner.routeKey();
+    sink.writeMessage(
+        getQueueName(row),
+        isKeyed ? owner.suffix() : ByteString.EMPTY,
+        message.content().copyHeaders(),
+        readBody(rows, owner.routeKey(), message),
+        0);
   }
 
   /** Data format 1 has some bodies in rows of their own. */

@@ -53,6 +53,9 @@ final class ShardRepair {
           TransferRepair.repairOutbox(
               shard, rows, key -> shard.range.contains(key.routeKey()) && !gaps.hasGap(key));
       case Tables.WATERMARK -> TransferRepair.repairWatermarks(layout, shard, rows);
+      case Tables.TAIL -> TailRepair.repairRows(shard, rows);
+      // Positions may have changed, and a leader reads the messages of a chunk without this row.
+      case Tables.TAIL_INDEX -> queueRows == null ? rows.scanTable(table, shard.range) : List.of();
       case Tables.EARLIER_WATERMARKS -> List.of();
       default -> rows.scanTable(table, shard.range);
     };

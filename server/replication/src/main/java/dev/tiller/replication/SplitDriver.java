@@ -46,13 +46,22 @@ final class SplitDriver {
     if (point instanceof SplitPoint.AtKeys atKeys) {
       onKeysChosen(attempt, atKeys.routeKeys());
     } else if (point instanceof SplitPoint.ByLoad) {
-      onKeysChosen(attempt, service.chooseSplitKeys(point.partCount()));
+      alignKeys(attempt, service.chooseSplitKeys(point.partCount()));
     } else {
       loop.host.storage.submitRead(
           () -> StoredRanges.findMedianKey(loop.host.storage.getStore(), range),
           loop.eventLoop,
-          splitKey -> onKeysChosen(attempt, splitKey.stream().boxed().toList()));
+          splitKey -> alignKeys(attempt, splitKey.stream().boxed().toList()));
     }
+  }
+
+  private void alignKeys(Attempt attempt, List<Long> splitKeys) {
+    LeaderRowStore session = replica.getSession();
+    ShardService service = session == null ? null : session.acquireService();
+    boolean isValid =
+        new Split(attempt.firstChildShardId(), splitKeys).dividesRange(replica.rows.getRange());
+    onKeysChosen(
+        attempt, service != null && isValid ? service.alignSplitKeys(splitKeys) : splitKeys);
   }
 
   private void onKeysChosen(Attempt attempt, List<Long> splitKeys) {

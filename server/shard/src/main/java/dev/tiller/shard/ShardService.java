@@ -60,6 +60,11 @@ public interface ShardService {
     return List.of();
   }
 
+  /** Returns ascending keys near {@code splitKeys} at which a split is cheaper. */
+  default List<Long> alignSplitKeys(List<Long> splitKeys) {
+    return splitKeys;
+  }
+
   /** Returns about how many bytes {@link #prepareSplit} would now write for each split key. */
   default long estimateBytesPerChild() {
     return 0;

@@ -45,6 +45,7 @@ class SimulationTest {
             "client.state-expired",
             "tiller.keys.held",
             "tiller.keys.spilled",
+            "tiller.tail.messages",
             "tiller.outbox.prepared.bytes",
             "tiller.outbox.fallback.bytes",
             "tiller.prepares.recovered",

@@ -95,8 +95,11 @@ public final class DeletedQueueCleaner implements ShardComponent {
     RowKey from = RowKey.of(table, queueKey.routeKey());
     Runnable continuation =
         tables.hasNext() ? () -> deleteQueueRows(queueKey, tables, onDeleted) : onDeleted;
-    if (table == Tables.DELAYED_MESSAGE || table == Tables.KEY) {
+    if (table == Tables.DELAYED_MESSAGE) {
       deleteMessages(from, continuation);
+    } else if (table == Tables.KEY) {
+      int queueId = RouteKeys.getQueueId(from.routeKey());
+      deleteMessages(from, () -> purger.deleteTail(queueId, continuation));
     } else {
       deleteTableRows(from, continuation);
     }

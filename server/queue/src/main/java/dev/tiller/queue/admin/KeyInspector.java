@@ -14,6 +14,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.ordering.TailSearch;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
@@ -25,9 +26,12 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowKey;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** Explains why keys are or are not being delivered. */
 public final class KeyInspector implements ShardComponent {
@@ -96,17 +100,31 @@ public final class KeyInspector implements ShardComponent {
   void listKeys(AdminCall call, ListKeys request) {
     int maxCount = call.getPageCount(request.getMaxCount());
     boolean usesIndex = request.getStuckOnly() && metadata.getRow().getStuckKeysIndexed();
-    KeyPage.acquirePage(
-        runtime,
-        keys,
-        call.getCursorKey(usesIndex ? Tables.STUCK_KEY : Tables.KEY),
-        request.getStuckOnly() && !usesIndex ? runtime.sizes.pageRows() : maxCount,
+    Consumer<KeyPage> onAcquired =
         page -> {
           KeyPage selection = selectKeys(page, request.getStuckOnly(), maxCount);
           call.setNextCursor(selection.nextKey(), RouteKeys.getQueueEnd(call.getQueueId()));
           describeEntries(
-              call, selection.entries(), () -> page.entries().forEach(keys::releaseKey));
-        });
+              call,
+              selection.entries(),
+              () -> {
+                removeEmptyKeys(call);
+                page.entries().forEach(keys::releaseKey);
+              });
+        };
+    RowKey from = call.getCursorKey(usesIndex ? Tables.STUCK_KEY : Tables.KEY);
+    if (request.getStuckOnly()) {
+      int rowCount = usesIndex ? maxCount : runtime.sizes.pageRows();
+      KeyPage.acquirePage(runtime, keys, from, rowCount, onAcquired);
+    } else {
+      KeyPage.acquirePageWithTail(runtime, keys, from, maxCount, onAcquired);
+    }
+  }
+
+  private static void removeEmptyKeys(AdminCall call) {
+    List<KeyDescription> descriptions =
+        call.response.getKeysList().stream().filter(key -> key.getMessageCount() > 0).toList();
+    call.response.clearKeys().addAllKeys(descriptions);
   }
 
   /** Describing a key reads its first message, so the selection is also limited by size. */
@@ -117,7 +135,7 @@ public final class KeyInspector implements ShardComponent {
       if (selected.size() == maxCount || byteCount >= runtime.sizes.pageBytes()) {
         return new KeyPage(selected, entry.getRowKey());
       }
-      if (stuckOnly ? entry.isStuck() : entry.getMessageCount() > 0) {
+      if (stuckOnly ? entry.isStuck() : entry.getMessageCount() > 0 || entry.queue.hasTail()) {
         selected.add(entry);
         byteCount += entry.getMaxMessageBytes();
       }
@@ -126,22 +144,71 @@ public final class KeyInspector implements ShardComponent {
   }
 
   private void describeEntries(AdminCall call, List<KeyEntry> entries, Runnable onDescribed) {
-    DependentTask operation = new DependentTask();
-    for (KeyEntry entry : entries) {
-      describeEntry(entry, call.response.addKeysBuilder(), operation);
-    }
-    operation.start(
+    TailSearch search = new TailSearch(runtime, 1);
+    List<TailSearch.KeyMessages> tailMessages =
+        entries.stream().map(entry -> search.addKey(entry, 0)).toList();
+    search.start(
         () -> {
-          onDescribed.run();
-          call.respondAfterCommit();
+          DependentTask operation = new DependentTask();
+          for (int index = 0; index < entries.size(); index++) {
+            describeEntry(
+                entries.get(index),
+                tailMessages.get(index),
+                call.response.addKeysBuilder(),
+                operation);
+          }
+          operation.start(
+              () -> {
+                search.close();
+                onDescribed.run();
+                call.respondAfterCommit();
+              });
+        });
+  }
+
+  /** Describes a key whose first message is in the tail. Searches again if that has left it. */
+  private void describeTailHead(
+      KeyEntry entry,
+      TailSearch.KeyMessages tailMessages,
+      KeyDescription.Builder description,
+      DependentTask operation) {
+    operation.addDependency();
+    LongList positions = tailMessages.listPositions();
+    if (!positions.isEmpty()) {
+      tailMessages.readRows(
+          positions,
+          row -> {
+            describeHead(entry, row.readMessage(), description.setUnkeyed(row.isUnkeyed()));
+            return false;
+          },
+          operation::resolveDependency);
+      return;
+    }
+    TailSearch search = new TailSearch(runtime, runtime.sizes.pageRows());
+    TailSearch.KeyMessages found = search.addKey(entry, 0);
+    search.start(
+        () -> {
+          DependentTask reads = new DependentTask();
+          describeEntry(entry, found, description, reads);
+          reads.start(
+              () -> {
+                search.close();
+                operation.resolveDependency();
+              });
         });
   }
 
   /** Starts again if the first message is removed before it has been read. */
   private void describeEntry(
-      KeyEntry entry, KeyDescription.Builder description, DependentTask operation) {
-    describeRow(entry, description.clear());
+      KeyEntry entry,
+      TailSearch.KeyMessages tailMessages,
+      KeyDescription.Builder description,
+      DependentTask operation) {
+    describeRow(entry, tailMessages.getCount(), description.clear());
     if (entry.getMessageCount() == 0) {
+      if (tailMessages.getCount() > 0) {
+        describeTailHead(entry, tailMessages, description, operation);
+      }
       return;
     }
     operation.addDependency();
@@ -151,7 +218,7 @@ public final class KeyInspector implements ShardComponent {
         1,
         messages -> {
           if (messages.isEmpty()) {
-            describeEntry(entry, description, operation);
+            describeEntry(entry, tailMessages, description, operation);
           } else {
             describeHead(entry, messages.get(0), description);
           }
@@ -159,14 +226,14 @@ public final class KeyInspector implements ShardComponent {
         });
   }
 
-  private void describeRow(KeyEntry entry, KeyDescription.Builder description) {
+  private void describeRow(KeyEntry entry, long tailCount, KeyDescription.Builder description) {
     long nowMs = metadata.getClockMs();
     description
         .setRouteKey(entry.routeKey)
         .setKey(entry.wrapKey())
         .setUnkeyed(entry.isUnkeyed())
-        .setStatus(getStatus(entry))
-        .setMessageCount(entry.getMessageCount())
+        .setStatus(getStatus(entry, tailCount))
+        .setMessageCount(entry.getMessageCount() + tailCount)
         .setFailedAttempts(entry.getFailedAttempts())
         .setFailureNumber(entry.getFailureNumber())
         .setLastError(entry.getLastError())
@@ -204,11 +271,11 @@ public final class KeyInspector implements ShardComponent {
     }
   }
 
-  private KeyStatus getStatus(KeyEntry entry) {
+  private KeyStatus getStatus(KeyEntry entry, long tailCount) {
     if (outbox.hasRecords(entry.getRowKey())) {
       return KeyStatus.KEY_STATUS_AWAITING_OUTPUTS;
     }
-    if (entry.getMessageCount() == 0) {
+    if (entry.getMessageCount() + tailCount == 0) {
       return KeyStatus.KEY_STATUS_EMPTY;
     }
     if (entry.getLease() != null) {

@@ -8,7 +8,9 @@ import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
+import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.ordering.TailPartition;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.WaiterList;
 import dev.tiller.queue.runtime.DependentTask;
@@ -17,6 +19,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Deletes a queue's messages, a bounded number at a time. */
 public final class QueuePurger {
@@ -48,6 +51,7 @@ public final class QueuePurger {
   private final GrowthLimiter growth;
   private final Outbox outbox;
   private final MessageReader reader;
+  private final TailPurger tailPurger;
 
   /** Creates a purger. */
   public QueuePurger(
@@ -66,6 +70,7 @@ public final class QueuePurger {
     this.growth = growth;
     this.outbox = outbox;
     reader = new MessageReader(runtime.store);
+    tailPurger = new TailPurger(runtime, editor.getTails());
   }
 
   /**
@@ -78,17 +83,47 @@ public final class QueuePurger {
     if (from.table() == Tables.DELAYED_MESSAGE) {
       delayedMessages.purgePage(from, PAGES_PER_STEP, cutoff, step::tryStartDeleting, step);
     } else {
-      KeyPage.acquirePage(
-          runtime,
-          keys,
-          from,
-          runtime.sizes.pageRows(),
-          page ->
-              step.awaitDecisions(
-                  outbox.getPrepares().listPendingDecisions(queueId),
-                  () -> readKeys(page, cutoff, step),
-                  () -> page.entries().forEach(keys::releaseKey)));
+      DependentTask load = new DependentTask();
+      QueueState queue = keys.getQueues().acquireQueue(queueId, load);
+      load.start(() -> purgeMessages(queue, from, cutoff, step));
     }
+  }
+
+  /** Deletes the garbage rows of a deleted queue's tail, and then runs {@code onDeleted}. */
+  void deleteTail(int queueId, Runnable onDeleted) {
+    if (editor.getTails().tryDeletePartitions(keys.getQueues().getQueue(queueId))) {
+      onDeleted.run();
+    } else {
+      runtime.scheduleTask(runtime.timing.tickMs(), () -> deleteTail(queueId, onDeleted));
+    }
+  }
+
+  /** Messages only move from the tail to their keys, so a partition goes before its keys. */
+  private void purgeMessages(QueueState queue, RowKey from, long cutoff, Step step) {
+    for (TailPartition partition : queue.getTail().listWaitingPartitions()) {
+      int order = RowKey.of(Tables.KEY, partition.range.start()).compareTo(from);
+      if (order == 0) {
+        tailPurger.purgePage(queue, partition, cutoff, step);
+        return;
+      } else if (order > 0) {
+        purgeKeys(queue, from, partition.range.start(), cutoff, step);
+        return;
+      }
+    }
+    purgeKeys(queue, from, queue.range.end(), cutoff, step);
+  }
+
+  private void purgeKeys(QueueState queue, RowKey from, long endKey, long cutoff, Step step) {
+    Consumer<KeyPage> onAcquired =
+        page ->
+            step.awaitDecisions(
+                outbox.getPrepares().listPendingDecisions(queue.queueId),
+                () -> readKeys(page, cutoff, step),
+                () -> page.entries().forEach(keys::releaseKey));
+    int maxCount = runtime.sizes.pageRows();
+    queue.awaitAdmittedKeys(
+        runtime.store,
+        () -> KeyPage.acquirePage(runtime, keys, from, endKey, maxCount, List.of(), onAcquired));
   }
 
   private void readKeys(KeyPage page, long cutoff, Step step) {

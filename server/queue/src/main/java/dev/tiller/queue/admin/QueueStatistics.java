@@ -15,6 +15,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.OldestMessageFinder;
 import dev.tiller.queue.ordering.OldestMessageFinder.OldestTime;
 import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.TailKeyCount;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.AdminCall;
@@ -130,7 +131,11 @@ public final class QueueStatistics implements ShardComponent {
   private void reportQueues(AdminCall call, List<QueueState> queues) {
     DependentTask operation = new DependentTask();
     Map<QueueState, OldestTime> oldestTimes = new HashMap<>();
+    Map<QueueState, TailKeyCount> tailKeys = new HashMap<>();
     for (QueueState queue : new LinkedHashSet<>(queues)) {
+      TailKeyCount tailCount = new TailKeyCount(runtime, keys, queue);
+      tailCount.start(operation);
+      tailKeys.put(queue, tailCount);
       deliverableKeys.awaitCount(queue, operation);
       operation.addDependency();
       oldestMessages.findOldestTime(
@@ -145,7 +150,9 @@ public final class QueueStatistics implements ShardComponent {
           // A request may repeat a queue, whose description visits all its keys in memory.
           Map<QueueState, ShardQueueStats> descriptions = new HashMap<>();
           oldestTimes.forEach(
-              (queue, oldest) -> descriptions.put(queue, describeQueue(queue, oldest)));
+              (queue, oldest) ->
+                  descriptions.put(
+                      queue, describeQueue(queue, oldest, requireNonNull(tailKeys.get(queue)))));
           queues.forEach(
               queue -> call.response.addQueueStats(requireNonNull(descriptions.get(queue))));
           call.respondAfterCommit();
@@ -157,7 +164,8 @@ public final class QueueStatistics implements ShardComponent {
     return queue != null && principal.canSeeQueue(queue.getName());
   }
 
-  private ShardQueueStats describeQueue(QueueState queue, OldestTime oldest) {
+  private ShardQueueStats describeQueue(
+      QueueState queue, OldestTime oldest, TailKeyCount tailKeys) {
     QueueRowOrBuilder counts = queue.getCounts();
     return ShardQueueStats.newBuilder()
         .setQueueId(queue.queueId)
@@ -165,8 +173,8 @@ public final class QueueStatistics implements ShardComponent {
         .setLeasedCount(counts.getLeasedCount())
         .setDelayedCount(counts.getDelayedCount() + counts.getLegacyDelayedCount())
         .setParkedKeyCount(counts.getParkedKeyCount())
-        .setDeliverableKeyCount(deliverableKeys.countKeys(queue))
-        .setDeliverableKeyCountExact(deliverableKeys.isExact(queue))
+        .setDeliverableKeyCount(deliverableKeys.countKeys(queue) + tailKeys.getKeyCount())
+        .setDeliverableKeyCountExact(deliverableKeys.isExact(queue) && tailKeys.isExact())
         .setStoredTotal(counts.getStoredTotal())
         .setCommittedTotal(counts.getCommittedTotal())
         .setFailedAttemptTotal(counts.getFailedAttemptTotal())

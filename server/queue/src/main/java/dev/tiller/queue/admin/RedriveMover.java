@@ -20,6 +20,7 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.ordering.TailAdmitter;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.MessageRow;
@@ -57,6 +58,7 @@ public final class RedriveMover {
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final KeyEditor editor;
+  private final TailAdmitter tailAdmitter;
   private final MessageWriter writer;
   private final Outbox outbox;
   private final HoldTracker holds;
@@ -68,6 +70,7 @@ public final class RedriveMover {
       ShardRuntime runtime,
       KeyTable keys,
       KeyEditor editor,
+      TailAdmitter tailAdmitter,
       MessageWriter writer,
       Outbox outbox,
       HoldTracker holds,
@@ -75,6 +78,7 @@ public final class RedriveMover {
     this.runtime = runtime;
     this.keys = keys;
     this.editor = editor;
+    this.tailAdmitter = tailAdmitter;
     this.writer = writer;
     this.outbox = outbox;
     this.holds = holds;
@@ -95,14 +99,16 @@ public final class RedriveMover {
       Consumer<@Nullable RowKey> callback,
       Runnable onRefused) {
     int maxCount = call.getPageCount(request.getMaxCount());
-    KeyPage.acquirePage(
-        runtime,
-        keys,
-        call.getCursorKey(Tables.KEY),
-        maxCount,
+    Consumer<KeyPage> onAcquired =
         page ->
             new PageMove(call, request.getTargetQueueId(), page, callback, onRefused)
-                .readKeys(maxCount));
+                .readKeys(maxCount);
+    tailAdmitter.awaitAdmission(
+        call.getQueueId(),
+        0,
+        () ->
+            KeyPage.acquirePage(
+                runtime, keys, call.getCursorKey(Tables.KEY), maxCount, onAcquired));
   }
 
   private static int computeReadCount(

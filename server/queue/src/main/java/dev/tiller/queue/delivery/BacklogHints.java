@@ -30,7 +30,9 @@ final class BacklogHints {
   void onQueueStarved(QueueSubscribers subscribers) {
     standbyHints.onQueueStarved(subscribers);
     if (subscribers.nextHintCount == 0) {
-      sendRound(subscribers, Math.min(MAX_FIRST_ROUND_SIZE, subscribers.queue.getReadyKeyCount()));
+      sendRound(
+          subscribers,
+          (int) Math.min(MAX_FIRST_ROUND_SIZE, subscribers.queue.estimateAvailableKeyCount()));
     }
   }
 

@@ -188,7 +188,7 @@ final class DeliveryResponder {
     while (attachments.hasNext() && queueCount < BACKLOG_SAMPLE_SIZE) {
       Attachment attachment = attachments.next();
       if (attachment.hasReadyKeys()) {
-        keyCount += attachment.subscribers.queue.getReadyKeyCount();
+        keyCount += attachment.subscribers.queue.estimateAvailableKeyCount();
         queueCount++;
       } else {
         attachments.remove();

@@ -38,6 +38,7 @@ public final class Subscriptions {
   private static final int MAX_HOST_LENGTH = 64;
 
   private final ShardRuntime runtime;
+  private final KeyTable keys;
   private final QueueTable queues;
   private final LeaseTable leases;
   private final DeliveryResponder responder;
@@ -54,6 +55,7 @@ public final class Subscriptions {
   /** Creates an instance without subscriptions. */
   public Subscriptions(ShardRuntime runtime, KeyTable keys, LeaseTable leases, RunLoader loader) {
     this.runtime = runtime;
+    this.keys = keys;
     this.leases = leases;
     queues = keys.getQueues();
     tickets = new TicketIssuer<>(runtime.loop, runtime.random);
@@ -297,6 +299,7 @@ public final class Subscriptions {
 
   private void attachQueue(Subscription subscription, int queueId) {
     QueueState queue = queues.getQueue(queueId);
+    keys.onSubscribed(queue);
     QueueSubscribers subscribers =
         subscribersByQueue.computeIfAbsent(queueId, unused -> new QueueSubscribers(queue));
     Attachment attachment = new Attachment(subscription, subscribers);

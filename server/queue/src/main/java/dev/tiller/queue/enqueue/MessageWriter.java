@@ -80,7 +80,8 @@ public final class MessageWriter {
     return !runtime.range.contains(message.routeKey())
         || (message.delayMs() == 0
             && !message.isTimer()
-            && keys.isKeyKnown(message.routeKey(), message.key()));
+            && (keys.isKeyKnown(message.routeKey(), message.key())
+                || editor.getTails().hasWaitingMessages(message.routeKey())));
   }
 
   /**
@@ -157,10 +158,17 @@ public final class MessageWriter {
       remoteRecords.add(new RecordView(0, 0, message, extras));
       return;
     }
+    boolean legacyDelayed = extras != null && extras.getDelayedNumber() != 0;
+    if (!legacyDelayed
+        && message.delayMs() == 0
+        && editor.getTails().tryAppendMessage(message, extras)) {
+      recordQuotaUse(Tables.TAIL, message, 1);
+      return;
+    }
     KeyEntry entry = acquireKey(message.routeKey(), message.key());
     checkState(entry.isLoaded(), "the message's key is neither known nor pinned");
     recordQuotaUse(message.delayMs() > 0 ? Tables.DELAYED_MESSAGE : Tables.MESSAGE, message, 1);
-    if (extras != null && extras.getDelayedNumber() != 0) {
+    if (legacyDelayed) {
       delayedMessages.addLegacyMessage(
           entry.queue, RecordView.mergeExtras(message, extras).build());
     } else if (message.delayMs() > 0) {

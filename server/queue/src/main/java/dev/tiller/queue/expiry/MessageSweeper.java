@@ -9,6 +9,7 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageTtls;
 import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.TailAdmitter;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
@@ -48,6 +49,7 @@ public final class MessageSweeper implements ShardComponent {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
+  private final TailAdmitter tailAdmitter;
   private final MessageTtls ttls;
   private final StaleMessages staleMessages;
   private final Map<Integer, Sweep> lastSweeps = new HashMap<>();
@@ -65,11 +67,13 @@ public final class MessageSweeper implements ShardComponent {
       ShardRuntime runtime,
       ShardMetadata metadata,
       KeyTable keys,
+      TailAdmitter tailAdmitter,
       MessageTtls ttls,
       StaleMessages staleMessages) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.keys = keys;
+    this.tailAdmitter = tailAdmitter;
     this.ttls = ttls;
     this.staleMessages = staleMessages;
     queuesLoaded = !metadata.getRow().getHasMessageTtls();
@@ -157,6 +161,7 @@ public final class MessageSweeper implements ShardComponent {
     /** The pass has left an expired message behind. */
     private boolean incomplete;
 
+    private boolean started;
     private int pageStepCount;
     private long pauseMs;
 
@@ -166,7 +171,18 @@ public final class MessageSweeper implements ShardComponent {
       cursor = RowKey.of(Tables.KEY, runtime.getQueueRange(queueId).start());
     }
 
+    /** The messages of the tail that may have expired join their keys before the first page. */
     void scanPage() {
+      boolean first = !started;
+      started = true;
+      if (first && metadata.getRow().getHasTails() && !runtime.catalog.isDeleted(queueId)) {
+        tailAdmitter.awaitAdmission(queueId, ttlMs, this::scanKeyRows);
+      } else {
+        scanKeyRows();
+      }
+    }
+
+    private void scanKeyRows() {
       TableScan.scanPage(
           runtime,
           requireNonNull(cursor),
@@ -182,7 +198,9 @@ public final class MessageSweeper implements ShardComponent {
         finishPage(null);
         return;
       }
-      if (page.rows().isEmpty() && !metadata.getRow().getHasMessageTtls()) {
+      if (page.rows().isEmpty()
+          && !metadata.getRow().getHasMessageTtls()
+          && !metadata.getRow().getHasTails()) {
         // An empty queue stays out of memory.
         finishPage(page.nextKey());
         return;
@@ -196,7 +214,8 @@ public final class MessageSweeper implements ShardComponent {
               .toList();
       reads.start(
           () -> {
-            if (!page.rows().isEmpty() && !runtime.catalog.isDeleted(queueId)) {
+            if ((!page.rows().isEmpty() || queue.hasTail())
+                && !runtime.catalog.isDeleted(queueId)) {
               ttls.startQueueTtl(queue);
             }
             ArrayDeque<Head> heads = new ArrayDeque<>();

@@ -9,6 +9,8 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.TailEditor;
+import dev.tiller.queue.ordering.TailSearch;
 import dev.tiller.queue.rows.IdleStateRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
@@ -46,12 +48,14 @@ public final class StateSweeper {
       ShardMetadata metadata,
       KeyTable keys,
       KeyStates states,
+      TailEditor tails,
       DelayedMessages delayedMessages,
       KeyActivity activity) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.keys = keys;
     this.states = states;
+    tails.setAppendListener(activity::recordChange);
     this.delayedMessages = delayedMessages;
     this.activity = activity;
     delayedMessages.setInsertListener(activity::recordChange);
@@ -105,16 +109,32 @@ public final class StateSweeper {
               reads.resolveDependency();
             });
       }
-      reads.start(
+      reads.start(() -> searchTail(onFinished));
+    }
+
+    private void searchTail(Runnable onFinished) {
+      TailSearch search = new TailSearch(runtime, 0);
+      List<TailSearch.KeyMessages> tailMessages =
+          overdueKeys.stream().map(entry -> search.addKey(entry, 0)).toList();
+      search.start(
           () -> {
-            activity.stopTracking();
-            if (Objects.equals(queue, runtime.catalog.findQueue(queue.getQueueId()))) {
-              writeIdleRows();
-              overdueKeys.stream().filter(this::isUnused).forEach(this::deleteState);
-            }
-            overdueKeys.forEach(keys::releaseKey);
+            search.close();
+            changeRows(tailMessages);
             onFinished.run();
           });
+    }
+
+    private void changeRows(List<TailSearch.KeyMessages> tailMessages) {
+      activity.stopTracking();
+      if (Objects.equals(queue, runtime.catalog.findQueue(queue.getQueueId()))) {
+        writeIdleRows();
+        for (int index = 0; index < overdueKeys.size(); index++) {
+          if (isUnused(overdueKeys.get(index)) && tailMessages.get(index).getCount() == 0) {
+            deleteState(overdueKeys.get(index));
+          }
+        }
+      }
+      overdueKeys.forEach(keys::releaseKey);
     }
 
     private void onIdleRowRead(RowKey idleKey, @Nullable ByteString value) {

@@ -3,6 +3,7 @@ package dev.tiller.queue.ordering;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.MessageOrigin;
@@ -14,6 +15,7 @@ import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +38,7 @@ public final class KeyEditor {
   private final RecentArrivals recentArrivals;
   private final TimerRows timerRows;
   private final MessageTtls ttls;
+  private final TailEditor tails;
   private int unpublishedStoredCount;
   private int unpublishedCommittedCount;
 
@@ -54,6 +57,11 @@ public final class KeyEditor {
     recentArrivals = new RecentArrivals(metadata);
     timerRows = new TimerRows(runtime);
     ttls = new MessageTtls(runtime.catalog, metadata, keys.getQueues());
+    tails = new TailEditor(runtime, metadata, keys, this);
+  }
+
+  public TailEditor getTails() {
+    return tails;
   }
 
   public TimerRows getTimerRows() {
@@ -69,51 +77,83 @@ public final class KeyEditor {
   }
 
   /**
-   * Gives a message the last position in its key's order, and an ID unless it has one.
+   * Gives a message the last position in its key's order, and an ID unless it has one. Its queue
+   * must have no tail.
    *
    * @param extras the message's origin, hold and staged body, or null if it has none of them
    */
   public void appendMessage(KeyEntry entry, MessageView view, @Nullable TransferRecord extras) {
-    long number = metadata.allocateNumber();
-    recentArrivals.recordArrival(entry, number);
-    long nowMs = runtime.loop.getWallClockMs();
-    MessageRow attributes = ttls.recordArrival(entry.queue, view.options().getTtlMs());
-    if (entry.messageCount == 0) {
-      // Each message consumes a number, so this is above every sequence that the key has had.
-      entry.headSequence = number;
-      entry.headStoredAtMs = nowMs;
-      entry.headTimeExact = true;
-      entry.maxMessageBytes = 0;
-      entry.hasBodyRows = false;
-      entry.hasTimers = false;
+    StoredMessage message = createMessage(entry.queue, entry.key, view, extras);
+    int bodyRowBytes = extras == null ? 0 : extras.getStagedBody().getSizeBytes();
+    extendKey(entry, message.getArrivalNumber(), message, message.measureRow() + bodyRowBytes);
+    if (entry.messageCount == 1) {
       states.prefetchState(entry);
     }
+    BufferWriter writer = beginMessageRow(entry, entry.messageCount - 1);
+    runtime.store.beginValue();
+    message.writeRow(writer);
+    entry.lastMessagePosition = runtime.store.endInsert();
+  }
+
+  /** Counts a message as stored now, and returns it with its ID. The caller writes its row. */
+  StoredMessage createMessage(
+      QueueState queue, byte[] key, MessageView view, @Nullable TransferRecord extras) {
+    long number = metadata.allocateNumber();
+    long nowMs = runtime.loop.getWallClockMs();
+    MessageRow attributes = ttls.recordArrival(queue, view.options().getTtlMs());
     if (view.isTimer()) {
       String name = view.options().getTimerName();
       attributes = attributes.toBuilder().setTimerName(name).build();
-      entry.hasTimers = true;
       timerRows.writeRow(
-          TimerRows.createKey(entry, name), TimerRow.newBuilder().setNumber(number).build());
+          TimerRows.createKey(view.routeKey(), UnsafeByteOperations.unsafeWrap(key), name),
+          TimerRow.newBuilder().setNumber(number).build());
     }
-    StoredMessage message =
-        new StoredMessage(runtime.shardId, number, nowMs, attributes, view.content());
-    int sizeBytes =
-        extras == null
-            ? insertMessageRow(entry, message)
-            : insertMessageRow(entry, applyExtras(entry, message, extras))
-                + extras.getStagedBody().getSizeBytes();
-    entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
-    entry.messageCount++;
-    entry.queue.recordCountChange(entry, 1);
-
-    QueueRow.Builder counts = editCounts(entry);
-    if (nowMs < entry.queue.getMinStoredAtMs()) {
+    QueueRow.Builder counts = keys.getQueues().editCounts(queue);
+    if (nowMs < queue.getMinStoredAtMs()) {
       counts.setMinStoredAtMs(nowMs);
     }
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
     unpublishedStoredCount++;
-    loadSampler.recordOperations(entry.routeKey, 1);
+    loadSampler.recordOperations(view.routeKey(), 1);
+    StoredMessage message =
+        new StoredMessage(runtime.shardId, number, nowMs, attributes, view.content());
+    return extras == null ? message : applyExtras(counts, view.routeKey(), message, extras);
+  }
+
+  /**
+   * Makes {@code message} the key's last one. The caller provides its row.
+   *
+   * @param number allocated for this call, so it is above every sequence that the key has had
+   */
+  void extendKey(KeyEntry entry, long number, StoredMessage message, int rowBytes) {
+    recentArrivals.recordArrival(entry, number);
+    if (entry.messageCount == 0) {
+      entry.headSequence = number;
+      entry.headStoredAtMs = message.storedAtMs();
+      entry.headTimeExact = true;
+      entry.maxMessageBytes = 0;
+      entry.hasBodyRows = false;
+      entry.hasTimers = false;
+    }
+    entry.hasBodyRows |= message.attributes().getBodyNumber() != 0;
+    entry.hasTimers |= !message.attributes().getTimerName().isEmpty();
+    int sizeBytes = rowBytes + message.content().getHeaderCount() * DecodedSize.HEADER_BYTES;
+    entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
+    entry.messageCount++;
+    entry.addedCount++;
+    entry.queue.recordCountChange(entry, 1);
+    keys.markDirty(entry);
+  }
+
+  /** Deletes the body row and the timer's row of a message that leaves {@code key} undelivered. */
+  void deleteAttachedRows(RowKey key, StoredMessage message) {
+    deleteBodyRow(key.routeKey(), message.attributes().getBodyNumber());
+    String timerName = message.attributes().getTimerName();
+    if (!timerName.isEmpty()) {
+      timerRows.deleteIfCurrent(
+          TimerRows.createKey(key.routeKey(), key.suffix(), timerName), message.number());
+    }
   }
 
   /** Records that the key's first message is the timer {@code name}, which is not cancelled. */
@@ -131,6 +171,7 @@ public final class KeyEditor {
       Arrays.setAll(lease.bodyNumbers, index -> messages.get(index).attributes().getBodyNumber());
     }
     entry.lease = lease;
+    entry.cacheHeadRow(null, runtime.deliveryMemory);
     addLeasedCount(entry, lease.tokenCount);
   }
 
@@ -160,7 +201,7 @@ public final class KeyEditor {
     Lease lease = requireNonNull(entry.lease);
     checkState(count <= lease.getUncommittedCount(), "the commit exceeds its run");
     for (int index = 0; lease.bodyNumbers != null && index < count; index++) {
-      deleteBodyRow(entry, lease.bodyNumbers[lease.committedCount + index]);
+      deleteBodyRow(entry.routeKey, lease.bodyNumbers[lease.committedCount + index]);
     }
     lease.committedCount += count;
     lease.commitRefused = false;
@@ -253,13 +294,8 @@ public final class KeyEditor {
   public void discardMessages(KeyEntry entry, List<StoredMessage> messages) {
     checkState(entry.lease == null, "the key has a live lease");
     deleteMessages(entry, messages.size());
-    for (StoredMessage message : messages) {
-      deleteBodyRow(entry, message.attributes().getBodyNumber());
-      String timerName = message.attributes().getTimerName();
-      if (!timerName.isEmpty()) {
-        timerRows.deleteIfCurrent(TimerRows.createKey(entry, timerName), message.number());
-      }
-    }
+    RowKey key = entry.getRowKey();
+    messages.forEach(message -> deleteAttachedRows(key, message));
   }
 
   /** Does {@link #discardMessages(KeyEntry, List)} and counts the messages as expired. */
@@ -284,37 +320,25 @@ public final class KeyEditor {
     }
   }
 
-  /** Returns the decoded size of the row. */
-  private int insertMessageRow(KeyEntry entry, StoredMessage message) {
-    BufferWriter writer = beginMessageRow(entry, entry.messageCount);
-    runtime.store.beginValue();
-    int valueOffset = writer.getPosition();
-    message.writeRow(writer);
-    int sizeBytes =
-        writer.getPosition()
-            - valueOffset
-            + message.content().getHeaderCount() * DecodedSize.HEADER_BYTES;
-    entry.lastMessagePosition = runtime.store.endInsert();
-    return sizeBytes;
-  }
-
-  private BufferWriter beginMessageRow(KeyEntry entry, long index) {
+  BufferWriter beginMessageRow(KeyEntry entry, long index) {
     BufferWriter writer = entry.beginRow(runtime.store, Tables.MESSAGE);
     writer.writeLong(entry.headSequence + index);
     return writer;
   }
 
-  /** Returns {@code message} with {@code extras}, and records them in the key and its queue. */
-  private StoredMessage applyExtras(KeyEntry entry, StoredMessage message, TransferRecord extras) {
+  /**
+   * Returns {@code message} with {@code extras}, and records them in its queue's {@code counts}.
+   */
+  private StoredMessage applyExtras(
+      QueueRow.Builder counts, long routeKey, StoredMessage message, TransferRecord extras) {
     MessageRow.Builder attributes = message.attributes().toBuilder();
     if (extras.hasHold()) {
       attributes.setHold(extras.getHold());
     }
     if (extras.hasStagedBody()) {
       attributes.setBodyNumber(extras.getStagedBody().getNumber());
-      entry.hasBodyRows = true;
       runtime.store.delete(
-          Tables.createKey(Tables.BODY_MARKER, entry.routeKey, attributes.getBodyNumber()));
+          Tables.createKey(Tables.BODY_MARKER, routeKey, attributes.getBodyNumber()));
     }
     int shardId = message.originShardId();
     long number = message.number();
@@ -327,24 +351,28 @@ public final class KeyEditor {
         attributes
             .setSourceQueue(origin.getSourceQueue())
             .addAllEarlierSourceQueues(origin.getEarlierSourceQueuesList());
-        editCounts(entry).setHasDeadLetters(true);
+        counts.setHasDeadLetters(true);
       }
     }
     return new StoredMessage(
         shardId, number, message.storedAtMs(), attributes.build(), message.content());
   }
 
-  private void deleteBodyRow(KeyEntry entry, long bodyNumber) {
+  private void deleteBodyRow(long routeKey, long bodyNumber) {
     if (bodyNumber != 0) {
-      runtime.store.delete(Tables.createKey(Tables.BODY, entry.routeKey, bodyNumber));
+      runtime.store.delete(Tables.createKey(Tables.BODY, routeKey, bodyNumber));
     }
   }
 
   private void deleteMessages(KeyEntry entry, int count) {
     checkState(count <= entry.messageCount, "the key has fewer than %s messages", count);
     for (int index = 0; index < count; index++) {
-      beginMessageRow(entry, index);
-      runtime.store.endDelete();
+      if (index == 0 && entry.headTailPosition != 0) {
+        tails.clearReference(entry);
+      } else {
+        beginMessageRow(entry, index);
+        runtime.store.endDelete();
+      }
     }
     entry.headSequence += count;
     entry.headTimeExact = false;

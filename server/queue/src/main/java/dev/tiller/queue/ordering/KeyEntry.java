@@ -1,5 +1,7 @@
 package dev.tiller.queue.ordering;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.KeyRow;
@@ -9,6 +11,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
-  static final int BASE_BYTES = 366;
+  static final int BASE_BYTES = 390;
 
   /** The size of a row with a lease, without its key and error. */
   private static final int ROW_OVERHEAD_BYTES = 80;
@@ -52,6 +55,13 @@ public final class KeyEntry {
   boolean hasStuckKeyRow;
   boolean hasTimers;
   String headTimerName = "";
+  long headTailPosition;
+
+  /** The first message's row, from its admission until its grant, if memory allows. */
+  @Nullable SharedBuffer headRow;
+
+  /** The number of messages that have joined the key since the entry was created. */
+  long addedCount;
 
   /** If false, {@link #headStoredAtMs} may be the time of a message that has been removed. */
   boolean headTimeExact;
@@ -120,6 +130,7 @@ public final class KeyEntry {
     return headSequence;
   }
 
+  /** Returns the number of messages, without those in the queue's tail. */
   public long getMessageCount() {
     return messageCount;
   }
@@ -127,6 +138,11 @@ public final class KeyEntry {
   /** Returns an upper bound on the decoded size of each of the key's messages. */
   public int getMaxMessageBytes() {
     return maxMessageBytes;
+  }
+
+  /** Returns a number that grows whenever a message joins the acquired key. */
+  public long getAddedCount() {
+    return addedCount;
   }
 
   public @Nullable Lease getLease() {
@@ -216,6 +232,11 @@ public final class KeyEntry {
     return ROW_OVERHEAD_BYTES + key.length + 3 * lastError.length() + headTimerName.length();
   }
 
+  /** Returns the partition that has the row at {@link #headTailPosition}. */
+  TailPartition getTailPartition() {
+    return requireNonNull(queue.getTail().findPartition(routeKey));
+  }
+
   boolean isReady() {
     return messageCount > 0 && lease == null && retryAtMs == 0 && !parked && !suspended;
   }
@@ -233,6 +254,17 @@ public final class KeyEntry {
       account.addBytes(sizeBytes);
     }
     chargedAccount = account;
+  }
+
+  /** Replaces {@link #headRow}, whose size {@code account} carries. */
+  void cacheHeadRow(@Nullable SharedBuffer row, MemoryBudget.Account account) {
+    if (headRow != null) {
+      account.releaseBytes(headRow.getLength());
+    }
+    if (row != null) {
+      account.addBytes(row.getLength());
+    }
+    headRow = row;
   }
 
   void setLastError(String error) {
@@ -261,6 +293,7 @@ public final class KeyEntry {
     hasStuckKeyRow = row.getHasStuckKeyRow();
     hasTimers = row.getHasTimers();
     headTimerName = row.getHeadTimerName();
+    headTailPosition = row.getHeadTailPosition();
   }
 
   /** Starts a mutation of {@code table} whose key's suffix starts with {@link #key}. */

@@ -125,6 +125,13 @@ final class KeyPager {
    * page, so that resident keys cannot starve the others.
    */
   void requestPageIfNeeded(QueueState queue) {
+    requestScanIfNeeded(queue);
+    if (queue.needsAdmission()) {
+      listener.onTailChanged(queue);
+    }
+  }
+
+  private void requestScanIfNeeded(QueueState queue) {
     if (queue.pageRequested
         || (queue.scanCursor == null && queue.nextCycleMs == QueueState.NEVER)) {
       return;

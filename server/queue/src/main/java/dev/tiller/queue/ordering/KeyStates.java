@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the application state of keys, through the loop's {@link StateCache}. */
 public final class KeyStates {
+  private static final int TAIL_PREFETCH_PAGES = 16;
+
   private final RowStore store;
   private final QueueTable queues;
   private final StateCache cache;
@@ -85,11 +87,22 @@ public final class KeyStates {
   public void prefetchState(KeyEntry entry) {
     if (currentReads.size() < maxPrefetchCount
         && entry.queue.getReadyKeyCount() < maxPrefetchCount
-        && entry.queue.getMaxStateBytes() <= maxPrefetchedStateBytes
-        && !findState(entry)
-        && !currentReads.containsKey(entry.routeKey)) {
+        && needsPrefetch(entry)) {
       store.getBeforeSeal(getRowKey(entry), registerRead(entry, null));
     }
+  }
+
+  /** Starts reading the small state of a key whose message is about to leave a tail. */
+  void prefetchTailState(KeyEntry entry) {
+    if (currentReads.size() < TAIL_PREFETCH_PAGES * maxPrefetchCount && needsPrefetch(entry)) {
+      store.get(getRowKey(entry), registerRead(entry, null));
+    }
+  }
+
+  private boolean needsPrefetch(KeyEntry entry) {
+    return entry.queue.getMaxStateBytes() <= maxPrefetchedStateBytes
+        && !findState(entry)
+        && !currentReads.containsKey(entry.routeKey);
   }
 
   /**

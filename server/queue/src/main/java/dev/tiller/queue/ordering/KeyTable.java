@@ -116,24 +116,31 @@ public final class KeyTable {
     return entry != null && entry.isLoaded();
   }
 
-  /**
-   * Acquires a new key for one unkeyed message. It never hashes to {@code routeKey}, so no ordering
-   * key can share its rows.
-   */
+  /** Acquires a new key for one unkeyed message. */
   public KeyEntry acquireSyntheticKey(long routeKey) {
-    int queueId = RouteKeys.getQueueId(routeKey);
     byte[] key;
     int hash;
     // A request can pin any key, even a synthetic one that is not yet assigned.
     do {
-      key = Longs.toByteArray(metadata.allocateNumber());
+      key = createSyntheticKey(routeKey);
       hash = index.computeHash(routeKey, key);
-    } while (RouteKeys.ofKey(queueId, UnsafeByteOperations.unsafeWrap(key)) == routeKey
-        || index.findEntry(routeKey, key, hash) != null);
+    } while (index.findEntry(routeKey, key, hash) != null);
     KeyEntry entry = addEntry(routeKey, key, hash);
     entry.unkeyed = true;
     entry.pinCount++;
     return entry;
+  }
+
+  /**
+   * Returns a new key that does not hash to {@code routeKey}, so no ordering key shares its rows.
+   */
+  byte[] createSyntheticKey(long routeKey) {
+    int queueId = RouteKeys.getQueueId(routeKey);
+    byte[] key;
+    do {
+      key = Longs.toByteArray(metadata.allocateNumber());
+    } while (RouteKeys.ofKey(queueId, UnsafeByteOperations.unsafeWrap(key)) == routeKey);
+    return key;
   }
 
   /** Unpins an acquired key and acts on the changes made to it. */
@@ -145,6 +152,14 @@ public final class KeyTable {
     reindexKey(entry);
   }
 
+  /** Reports that a worker has subscribed to {@code queue}, which may still be loading. */
+  public void onSubscribed(QueueState queue) {
+    queue.subscribed = true;
+    if (queue.hasTail()) {
+      listener.onTailChanged(queue);
+    }
+  }
+
   /** Suspends and returns the first ready key of {@code queue}. One must exist. */
   public KeyEntry takeReadyKey(QueueState queue) {
     KeyEntry entry = queue.readyKeys.removeFirst();
@@ -152,6 +167,9 @@ public final class KeyTable {
     entry.inReadyList = false;
     suspendKey(entry);
     queue.grantsUntilPage--;
+    if (queue.hasTail()) {
+      listener.onKeyTaken(entry);
+    }
     pager.requestPageIfNeeded(queue);
     return entry;
   }
@@ -253,11 +271,21 @@ public final class KeyTable {
       applyRow(entry, row);
     }
     if (entry != null && entry.loadWaiters == null) {
-      if (entry.isReady() && !entry.inReadyList) {
-        addReadyKey(entry);
-      }
+      addKeyIfReady(entry);
       reindexKey(entry);
     }
+  }
+
+  /** Adds a key to the ready list, however long that is. The caller must then reindex it. */
+  void addKeyIfReady(KeyEntry entry) {
+    if (entry.isReady() && !entry.inReadyList) {
+      addReadyKey(entry);
+    }
+  }
+
+  /** Loads or admits more keys if the queue has few ready ones. */
+  void requestReadyKeys(QueueState queue) {
+    pager.requestPageIfNeeded(queue);
   }
 
   /** Returns a key that is in memory, or null. It has no messages until it is loaded. */
@@ -337,6 +365,7 @@ public final class KeyTable {
       entry.chargeMemory(null);
       if (entry.pinCount == 0 && entry.uncommittedBatch == 0) {
         index.removeEntry(entry);
+        entry.cacheHeadRow(null, runtime.deliveryMemory);
         entry.queue.unlinkResidentKey(entry);
         timers.setTimer(entry, 0);
         if (entry.queue.spilledKeyCount != null) {

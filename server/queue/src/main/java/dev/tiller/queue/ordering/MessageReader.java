@@ -73,6 +73,9 @@ public final class MessageReader {
 
   /** Returns a view of the row of the key's message with {@code index}, if it is in memory. */
   private @Nullable SharedBuffer findRow(KeyEntry entry, long index) {
+    if (index == 0 && entry.headTailPosition != 0) {
+      return entry.headRow != null ? entry.headRow : findTailRow(entry);
+    }
     SharedBuffer row =
         index == entry.messageCount - 1 ? store.readValue(entry.lastMessagePosition) : null;
     if (row != null) {
@@ -80,6 +83,15 @@ public final class MessageReader {
     }
     entry.beginLookup(store, Tables.MESSAGE).writeLong(entry.headSequence + index);
     return store.endLookup() == RowLookup.FOUND ? store.getFoundValue() : null;
+  }
+
+  private @Nullable SharedBuffer findTailRow(KeyEntry entry) {
+    store
+        .beginLookup(Tables.TAIL, entry.getTailPartition().range.start())
+        .writeLong(entry.headTailPosition);
+    return store.endLookup() == RowLookup.FOUND
+        ? new TailRow(entry.headTailPosition, store.getFoundValue()).getMessageRow()
+        : null;
   }
 
   private static void recordHeadTime(KeyEntry entry, StoredMessage[] firstMessages) {
@@ -106,6 +118,8 @@ public final class MessageReader {
       SharedBuffer row = findRow(entry, index);
       if (row != null) {
         completeMessage(SharedBuffer.wrap(row.copyToArray(0, row.getLength())), offset);
+      } else if (index == 0 && entry.headTailPosition != 0) {
+        readTailRow(entry.headTailPosition);
       } else {
         readRow(
             Tables.createKey(Tables.MESSAGE, entry.routeKey, entry.wrapKey(), headSequence + index),
@@ -127,6 +141,22 @@ public final class MessageReader {
         recordHeadTime(entry, messages);
       }
       return result;
+    }
+
+    private void readTailRow(long position) {
+      operation.addDependency();
+      store.get(
+          TailRow.createRowKey(entry.getTailPartition(), position),
+          value -> {
+            if (value != null) {
+              completeMessage(
+                  new TailRow(position, ValueViews.wrapValue(value)).getMessageRow(), 0);
+            } else if (entry.headSequence == headSequence && entry.headTailPosition == 0) {
+              // The message has moved to a message row during the read.
+              readMessage(0, 0);
+            }
+            operation.resolveDependency();
+          });
     }
 
     private void completeMessage(SharedBuffer row, int offset) {

@@ -75,6 +75,7 @@ final class MessageRecount {
       countNextPage();
     } else {
       queue.recount = null;
+      messageCount += queue.getTailLength();
       queues.editCounts(queue).setMessageCountError(queue.counts.getMessageCount() - messageCount);
       runtime.store.requestCommit();
     }

@@ -127,6 +127,7 @@ public final class OldestMessageFinder {
     private final Consumer<OldestTime> callback;
     private final @Nullable SpilledKeyTimes spilledKeyTimes;
     private final long deadlineMs;
+    private long tailBoundMs = QueueState.NEVER;
 
     /**
      * The lowest bounds of the keys in memory whose first message has not been read. It holds one
@@ -144,6 +145,12 @@ public final class OldestMessageFinder {
       this.queue = queue;
       this.callback = callback;
       spilledKeyTimes = queue.spilledKeyTimes;
+      for (TailPartition partition : queue.getPartitions()) {
+        if (partition.getWaitingCount() > 0) {
+          tailBoundMs = Math.min(tailBoundMs, partition.headStoredAtMs);
+          oldestMs = partition.headKnown ? Math.min(oldestMs, partition.headStoredAtMs) : oldestMs;
+        }
+      }
       deadlineMs =
           runtime.loop.getMonotonicMs() + (long) Math.ceil(TIMEOUT_MS * queue.getRangeShare());
       for (KeyEntry entry = queue.firstResidentKey; entry != null; entry = entry.nextInQueue) {
@@ -184,6 +191,7 @@ public final class OldestMessageFinder {
     /** Returns a lower bound on the times of the messages that this search has not read. */
     private long getUnreadBoundMs() {
       long boundMs = requireNonNullElse(residentBounds.peek(), Bound.EMPTY).storedAtMs();
+      boundMs = Math.min(boundMs, tailBoundMs);
       if (spilledKeyTimes != null) {
         boundMs = Math.min(boundMs, spilledKeyTimes.getLowestBoundMs());
       }

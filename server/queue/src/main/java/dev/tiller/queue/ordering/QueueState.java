@@ -7,6 +7,7 @@ import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -65,8 +66,14 @@ public final class QueueState {
   boolean pageRequested;
   boolean spilledInCycle;
 
+  /** A worker has subscribed. Until then, the tail stays where it is. */
+  boolean subscribed;
+
   /** The grants after which a page is read even if many keys are ready. */
   long grantsUntilPage;
+
+  /** Null until it is needed, which for most queues is never. */
+  private @Nullable QueueTail tail;
 
   QueueState(int queueId, KeyRange range, LongSupplier wallClock) {
     this.queueId = queueId;
@@ -110,7 +117,51 @@ public final class QueueState {
 
   /** Returns whether more ready keys may be about to be read. */
   public boolean isLoadingKeys() {
-    return loadWaiters != null || pageRequested;
+    return loadWaiters != null || pageRequested || hasTail();
+  }
+
+  /** Returns whether messages wait in the tail. */
+  public boolean hasTail() {
+    return getTailLength() > 0;
+  }
+
+  /** Returns the number of messages in the tail. */
+  public long getTailLength() {
+    return tail == null ? 0 : tail.waitingCount;
+  }
+
+  /** Returns about how many keys workers could take now, those in the tail included. */
+  public long estimateAvailableKeyCount() {
+    return readyKeys.size() + getTailLength();
+  }
+
+  /** Runs {@code action}, possibly inline, once scans see the keys of all admitted messages. */
+  public void awaitAdmittedKeys(RowStore store, Runnable action) {
+    if (tail != null && tail.lastAdmissionBatch > store.getCommittedBatch()) {
+      store.afterCommit(action);
+    } else {
+      action.run();
+    }
+  }
+
+  boolean needsAdmission() {
+    return tail != null && (tail.waitingCount > 0 || !tail.barriers.isEmpty());
+  }
+
+  List<TailPartition> listStoredPartitions() {
+    return tail == null ? List.of() : tail.listStoredPartitions();
+  }
+
+  List<TailPartition> getPartitions() {
+    return tail == null ? List.of() : tail.partitions;
+  }
+
+  /** Returns the tail, which may have no partitions. */
+  public QueueTail getTail() {
+    if (tail == null) {
+      tail = new QueueTail();
+    }
+    return tail;
   }
 
   /**
@@ -128,7 +179,7 @@ public final class QueueState {
   }
 
   boolean hasNoKeys() {
-    return isFullyResident() && firstResidentKey == null;
+    return isFullyResident() && firstResidentKey == null && !hasTail();
   }
 
   void linkResidentKey(KeyEntry entry) {

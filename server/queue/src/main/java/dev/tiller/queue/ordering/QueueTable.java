@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TailPartitionRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.RowCodec;
@@ -15,7 +16,9 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,7 @@ public final class QueueTable {
   private final Int2ObjectMap<QueueState> queues = QueueMaps.createMap();
   private final RowEncoder encoder = new RowEncoder();
   private final List<QueueState> dirtyQueues = new ArrayList<>();
+  private final Set<QueueState> queuesWithPartitions = new LinkedHashSet<>();
   private int reportedQueueCount;
 
   QueueTable(ShardRuntime runtime, Consumer<QueueState> loadListener) {
@@ -80,9 +84,14 @@ public final class QueueTable {
     long endKey = Math.min(range.end(), childRange.end());
     double fraction = (double) (endKey - splitKey) / (endKey - range.start());
     QueueRow.Builder counts = editCounts(queue);
+    long keyMessageCount =
+        counts.getMessageCount() - QueueTail.countWaitingMessages(queue.listStoredPartitions());
+    List<TailPartition> partitions = queue.getTail().transferPartitions(splitKey);
+    long tailCount = QueueTail.countWaitingMessages(partitions);
     QueueRow.Builder child =
         QueueRow.newBuilder()
-            .setMessageCount(Math.round(counts.getMessageCount() * fraction))
+            .addAllTailPartitions(partitions.stream().map(TailPartition::toRow).toList())
+            .setMessageCount(Math.round(keyMessageCount * fraction) + tailCount)
             .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
             .setMinStoredAtMs(counts.getMinStoredAtMs())
             .setHasStates(counts.getHasStates())
@@ -125,12 +134,28 @@ public final class QueueTable {
     reportQueueCount(queues.size());
   }
 
+  List<QueueState> listQueuesWithPartitions() {
+    return List.copyOf(queuesWithPartitions);
+  }
+
+  void addPartition(QueueState queue, TailPartition partition) {
+    queue.getTail().addPartition(partition);
+    queuesWithPartitions.add(queue);
+  }
+
+  void removePartition(QueueState queue, TailPartition partition) {
+    queue.getPartitions().remove(partition);
+    if (queue.getPartitions().isEmpty()) {
+      queuesWithPartitions.remove(queue);
+    }
+  }
+
   void writeDirtyRows() {
     for (QueueState queue : dirtyQueues) {
       queue.dirty = false;
       BufferWriter writer = runtime.store.beginRow(Tables.QUEUE, queue.range.start());
       runtime.store.beginValue();
-      encoder.writeQueueRow(writer, queue.counts);
+      encoder.writeQueueRow(writer, queue.counts, queue.listStoredPartitions());
       runtime.store.endPut();
     }
     dirtyQueues.clear();
@@ -154,6 +179,10 @@ public final class QueueTable {
   private void onRowRead(QueueState queue, @Nullable ByteString value) {
     if (value != null) {
       queue.counts.mergeFrom(RowCodec.parseRow(QueueRow.parser(), value));
+      for (TailPartitionRow row : queue.counts.getTailPartitionsList()) {
+        addPartition(queue, new TailPartition(queue.queueId, row));
+      }
+      queue.counts.clearTailPartitions();
     }
     queue.rate.startWindow(runtime.loop.getMonotonicMs(), queue.counts);
     List<DependentTask> waiters = requireNonNull(queue.loadWaiters);

@@ -5,9 +5,11 @@ import com.google.protobuf.WireFormat;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.LeaseRow;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TailPartitionRow;
 import dev.tiller.transport.buffer.BufferWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Writes the rows that every message changes in the wire format of Protocol Buffers, without
@@ -36,14 +38,9 @@ final class RowEncoder {
     writeUnsigned(KeyRow.MAX_MESSAGE_BYTES_FIELD_NUMBER, entry.maxMessageBytes);
     writeUnsigned(KeyRow.HEAD_STORED_AT_MS_FIELD_NUMBER, entry.headStoredAtMs);
     if (entry.lease != null) {
-      writeTag(KeyRow.LEASE_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-      int sizeOffset = length;
-      length += SIZE_BYTES;
+      int sizeOffset = beginMessage(KeyRow.LEASE_FIELD_NUMBER);
       writeLeaseRow(entry.lease);
-      int sizeBytes = length - sizeOffset - SIZE_BYTES;
-      bytes[sizeOffset] = (byte) (sizeBytes | 0x80);
-      bytes[sizeOffset + 1] = (byte) ((sizeBytes >>> 7) | 0x80);
-      bytes[sizeOffset + 2] = (byte) (sizeBytes >>> 14);
+      endMessage(sizeOffset);
     }
     writeUnsigned(KeyRow.FAILED_ATTEMPTS_FIELD_NUMBER, entry.failedAttempts);
     writeText(KeyRow.LAST_ERROR_FIELD_NUMBER, entry.lastError);
@@ -56,10 +53,11 @@ final class RowEncoder {
     writeUnsigned(KeyRow.FAILURE_NUMBER_FIELD_NUMBER, entry.failureNumber);
     writeFlag(KeyRow.HAS_TIMERS_FIELD_NUMBER, entry.hasTimers);
     writeText(KeyRow.HEAD_TIMER_NAME_FIELD_NUMBER, entry.headTimerName);
+    writeUnsigned(KeyRow.HEAD_TAIL_POSITION_FIELD_NUMBER, entry.headTailPosition);
     flushRow(writer);
   }
 
-  void writeQueueRow(BufferWriter writer, QueueRow.Builder row) {
+  void writeQueueRow(BufferWriter writer, QueueRow.Builder row, List<TailPartition> partitions) {
     writeSigned(QueueRow.MESSAGE_COUNT_FIELD_NUMBER, row.getMessageCount());
     writeSigned(QueueRow.LEASED_COUNT_FIELD_NUMBER, row.getLeasedCount());
     writeSigned(QueueRow.LEGACY_DELAYED_COUNT_FIELD_NUMBER, row.getLegacyDelayedCount());
@@ -80,6 +78,11 @@ final class RowEncoder {
     writeUnsigned(QueueRow.EXPIRED_TOTAL_FIELD_NUMBER, row.getExpiredTotal());
     writeUnsigned(QueueRow.MIN_MESSAGE_TTL_MS_FIELD_NUMBER, row.getMinMessageTtlMs());
     writeUnsigned(QueueRow.MAX_EXPIRY_TICK_MS_FIELD_NUMBER, row.getMaxExpiryTickMs());
+    for (int index = 0; index < partitions.size(); index++) {
+      int sizeOffset = beginMessage(QueueRow.TAIL_PARTITIONS_FIELD_NUMBER);
+      writePartitionRow(partitions.get(index));
+      endMessage(sizeOffset);
+    }
     if (row.hasTtlStartTickMs()) {
       writeTag(QueueRow.TTL_START_TICK_MS_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
       writeVarint(row.getTtlStartTickMs());
@@ -122,6 +125,35 @@ final class RowEncoder {
         LeaseRow.SUBSCRIPTION_SEQUENCE_FIELD_NUMBER,
         Integer.toUnsignedLong(lease.subscriptionSequence));
     writeText(LeaseRow.PRINCIPAL_NAME_FIELD_NUMBER, lease.principalName);
+  }
+
+  private void writePartitionRow(TailPartition partition) {
+    writeUnsigned(
+        TailPartitionRow.FIRST_HASH_FIELD_NUMBER,
+        Integer.toUnsignedLong((int) partition.range.start()));
+    writeUnsigned(
+        TailPartitionRow.LAST_HASH_FIELD_NUMBER,
+        Integer.toUnsignedLong((int) (partition.range.end() - 1)));
+    writeUnsigned(TailPartitionRow.TRIM_POSITION_FIELD_NUMBER, partition.trimPosition);
+    writeUnsigned(
+        TailPartitionRow.ADMITTED_COUNT_FIELD_NUMBER, partition.cursor - partition.trimPosition);
+    writeUnsigned(TailPartitionRow.WAITING_COUNT_FIELD_NUMBER, partition.getWaitingCount());
+    writeUnsigned(TailPartitionRow.HEAD_STORED_AT_MS_FIELD_NUMBER, partition.headStoredAtMs);
+    writeFlag(TailPartitionRow.HAS_ATTACHED_ROWS_FIELD_NUMBER, partition.hasAttachedRows);
+  }
+
+  /** Starts an embedded message, and returns the argument of {@link #endMessage}. */
+  private int beginMessage(int fieldNumber) {
+    writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    length += SIZE_BYTES;
+    return length - SIZE_BYTES;
+  }
+
+  private void endMessage(int sizeOffset) {
+    int sizeBytes = length - sizeOffset - SIZE_BYTES;
+    bytes[sizeOffset] = (byte) (sizeBytes | 0x80);
+    bytes[sizeOffset + 1] = (byte) ((sizeBytes >>> 7) | 0x80);
+    bytes[sizeOffset + 2] = (byte) (sizeBytes >>> 14);
   }
 
   private void writeUnsigned(int fieldNumber, long value) {

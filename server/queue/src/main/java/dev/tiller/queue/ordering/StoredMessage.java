@@ -56,6 +56,14 @@ public record StoredMessage(
         new MessageContent(row.slice(contentOffset, row.getLength() - contentOffset)));
   }
 
+  /** Returns the number of bytes that {@link #writeRow} writes. */
+  int measureRow() {
+    int attributeBytes = attributes.getSerializedSize();
+    return FIXED_BYTES
+        + (attributeBytes > 0 ? Integer.BYTES + attributeBytes : 0)
+        + content.bytes().getLength();
+  }
+
   void writeRow(BufferWriter writer) {
     int attributeBytes = attributes.getSerializedSize();
     writer.writeByte(attributeBytes == 0 ? PLAIN : EXTENDED);

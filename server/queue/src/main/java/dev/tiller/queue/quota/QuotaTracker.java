@@ -11,6 +11,7 @@ import dev.tiller.protocol.wire.Quota;
 import dev.tiller.protocol.wire.QuotaUsage;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.UsageReport;
+import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.rows.UsageRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardComponent;
@@ -51,9 +52,9 @@ public final class QuotaTracker implements ShardComponent {
   private int searchCount;
 
   /** Creates a tracker that has measured nothing. */
-  public QuotaTracker(ShardRuntime runtime) {
+  public QuotaTracker(ShardRuntime runtime, QueueTable queues) {
     this.runtime = runtime;
-    scanner = new UsageScanner(runtime);
+    scanner = new UsageScanner(runtime, queues);
   }
 
   /** Names the shard's tables. Those whose rows belong to keys count towards {@code max_bytes}. */

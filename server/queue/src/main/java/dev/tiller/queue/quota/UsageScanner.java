@@ -2,6 +2,9 @@ package dev.tiller.queue.quota;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.ordering.TailPartition;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableDescriptor;
 import dev.tiller.queue.runtime.TableScan;
@@ -30,13 +33,15 @@ final class UsageScanner {
   private static final long IDLE_INTERVAL_MS = TimeUnit.MINUTES.toMillis(10);
 
   private final ShardRuntime runtime;
+  private final QueueTable queues;
   private final NavigableSet<Integer> tables =
-      new TreeSet<>(List.of(Tables.MESSAGE, Tables.DELAYED_MESSAGE));
+      new TreeSet<>(List.of(Tables.MESSAGE, Tables.DELAYED_MESSAGE, Tables.TAIL));
   private final ArrayDeque<QueueUsage> urgentScans = new ArrayDeque<>();
   private final ArrayDeque<QueueUsage> routineScans = new ArrayDeque<>();
   private boolean reading;
 
-  UsageScanner(ShardRuntime runtime) {
+  UsageScanner(ShardRuntime runtime, QueueTable queues) {
+    this.queues = queues;
     this.runtime = runtime;
   }
 
@@ -111,9 +116,20 @@ final class UsageScanner {
         });
   }
 
+  /** The rows of committed messages stay until a trim, and a new leader takes them for live. */
+  private boolean isLiveTailRow(QueueUsage usage, RowKey rowKey) {
+    QueueState queue = queues.getQueue(usage.queueId);
+    TailPartition partition = queue.getTail().findPartition(rowKey.routeKey());
+    long position = Tables.getLeadingNumber(rowKey);
+    usage.changedSinceScan |= partition == null || position <= partition.getCursor();
+    return partition == null ? !queue.isLoaded() : partition.isLive(position);
+  }
+
   private void addPage(QueueUsage usage, int table, ScanResult page) {
     for (Row row : page.rows()) {
-      usage.scannedBytes += ROW_OVERHEAD_BYTES + row.key().suffix().size() + row.value().size();
+      if (table != Tables.TAIL || isLiveTailRow(usage, row.key())) {
+        usage.scannedBytes += ROW_OVERHEAD_BYTES + row.key().suffix().size() + row.value().size();
+      }
     }
     Integer nextTable = tables.higher(table);
     usage.scanCursor = page.nextKey();

@@ -35,6 +35,8 @@ public final class QueueMetrics {
   public final Counter parkedKeys;
   public final Counter heldKeys;
   public final Counter spilledKeys;
+  public final Counter tailMessages;
+  public final Counter copiedTailMessages;
   public final Counter stateCacheMisses;
   public final Counter transferRetries;
   public final Counter openedSessions;
@@ -81,6 +83,8 @@ public final class QueueMetrics {
     parkedKeys = registry.counter("tiller.keys.parked");
     heldKeys = registry.counter("tiller.keys.held");
     spilledKeys = registry.counter("tiller.keys.spilled");
+    tailMessages = registry.counter("tiller.tail.messages");
+    copiedTailMessages = registry.counter("tiller.tail.copied.messages");
     stateCacheMisses = registry.counter("tiller.state.cache.misses");
     transferRetries = registry.counter("tiller.transfer.retries");
     openedSessions = registry.counter("tiller.sessions.opened");

@@ -112,6 +112,13 @@ public final class ShardRuntime {
         });
   }
 
+  /** Runs {@code next} once the log, and a full disk, allow more than {@code copiedBytes}. */
+  public void paceCopies(long copiedBytes, Runnable next) {
+    long drainBytesPerMs = store.getDrainBytesPerMs();
+    long delayMs = drainBytesPerMs == 0 ? 0 : copiedBytes / drainBytesPerMs;
+    store.afterCommit(() -> scheduleTask(delayMs, next));
+  }
+
   /** Makes one attempt of a request to another shard. A stopped service gets no response. */
   public void sendTransfer(
       long routeKey, TransferRequest.Builder request, ResponseHandler handler) {

@@ -80,6 +80,14 @@ public final class Tables {
   public static final int TIMER = 25;
 
   /**
+   * Messages without a message row: a list under the lowest route key of each partition of a tail.
+   */
+  public static final int TAIL = 31;
+
+  /** The keys of {@link #TAIL}: a list under the same route key, with a row for each chunk. */
+  public static final int TAIL_INDEX = 32;
+
+  /**
    * The tables above whose rows are deleted page by page with their queue. A feature declares its
    * tables in {@link ShardComponent#getTables} instead.
    */

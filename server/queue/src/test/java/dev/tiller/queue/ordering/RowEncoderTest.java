@@ -9,6 +9,7 @@ import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.transport.buffer.BufferWriter;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,11 @@ class RowEncoderTest {
       QueueRow.Builder expected = QueueRow.newBuilder();
       fillField(expected, field);
 
-      ByteString value = encodeRow(writer -> encoder.writeQueueRow(writer, expected));
+      expected.getTailPartitionsBuilderList().forEach(row -> row.setAdmittedCount(3));
+      List<TailPartition> partitions =
+          expected.getTailPartitionsList().stream().map(row -> new TailPartition(1, row)).toList();
+
+      ByteString value = encodeRow(writer -> encoder.writeQueueRow(writer, expected, partitions));
 
       assertThat(QueueRow.parseFrom(value)).isEqualTo(expected.build());
     }
@@ -49,7 +54,7 @@ class RowEncoderTest {
   void maxStateBytesOfZeroStaysPresent() throws Exception {
     QueueRow.Builder row = QueueRow.newBuilder().setMaxStateBytes(0);
 
-    ByteString value = encodeRow(writer -> encoder.writeQueueRow(writer, row));
+    ByteString value = encodeRow(writer -> encoder.writeQueueRow(writer, row, List.of()));
 
     assertThat(QueueRow.parseFrom(value).hasMaxStateBytes()).isTrue();
   }

@@ -214,6 +214,7 @@ public final class LogMonitor {
       if (!decoder.isOmitted()
           && decoder.getType() != MutationType.DELETE
           && (decoder.readTable() == Tables.MESSAGE
+              || decoder.readTable() == Tables.TAIL
               || decoder.readTable() == Tables.DELAYED_MESSAGE)) {
         int queueId = RouteKeys.getQueueId(readRouteKey(decoder));
         if (deletedQueueIds.contains(queueId)) {

@@ -73,9 +73,16 @@ class QueueReportScenarioTest {
     assertThat(rankQueues(pipeline, new RankingQuery(QueueOrder.AGE, 1))).containsExactly(INPUT);
   }
 
+  /** Every message joins its key at once, because a tail starts only at a page of ready keys. */
   static Stream<Pipeline> createPipelinesWithoutSpilling() {
     return Pipeline.createConfiguredPipelines(
-        Map.of("queue-memory-bytes", "10000000", "queue.sizes.max-ready-keys", "1000"));
+        Map.of(
+            "queue-memory-bytes",
+            "10000000",
+            "queue.sizes.max-ready-keys",
+            "1000",
+            "queue.sizes.page-rows",
+            "256"));
   }
 
   @ParameterizedTest

@@ -1,0 +1,130 @@
+package dev.tiller.queue.ordering;
+
+import com.google.common.math.LongMath;
+import dev.tiller.shard.KeyRange;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of a queue's part of the shard that wait in arrival order, without key rows. They
+ * are partitioned by route key, so that a split between two partitions moves none of them.
+ */
+public final class QueueTail {
+  /** A new partition has at most this fraction of the queue's route keys in the shard. */
+  private static final int PARTITION_COUNT = 8;
+
+  /**
+   * Runs {@code action} once the messages with arrival numbers below {@code endNumber} have been
+   * admitted, except those that are younger than {@code minAgeMs}.
+   */
+  record Barrier(long endNumber, long minAgeMs, Runnable action) {}
+
+  /** Disjoint and in ascending order. A partition is removed with its last row. */
+  final List<TailPartition> partitions = new ArrayList<>(0);
+
+  final List<Barrier> barriers = new ArrayList<>(0);
+
+  /** The keys of a recent attempt to split. No message waits in a partition that they divide. */
+  List<Long> splitKeys = List.of();
+
+  long splitKeysExpireAtMs;
+  long waitingCount;
+
+  /** The number of rows of one read. */
+  int windowSize;
+
+  /** The messages that workers have drawn from the tail in this tick, and in the previous one. */
+  int demandCount;
+
+  int previousDemandCount;
+
+  /** The grants to keys that will be ready again, for which the tail has not had its turn. */
+  int overtakingGrantCount;
+
+  /** The bytes that admission has copied since it last paused. */
+  long copiedBytes;
+
+  /** Admission waits for the log. */
+  boolean paused;
+
+  boolean taskScheduled;
+
+  /** The last batch that admitted a message, or 0. */
+  long lastAdmissionBatch;
+
+  private long storedEndKey = Long.MAX_VALUE;
+
+  /** Returns the partition that has {@code routeKey}, or null. */
+  public @Nullable TailPartition findPartition(long routeKey) {
+    for (int index = 0; index < partitions.size(); index++) {
+      if (partitions.get(index).range.contains(routeKey)) {
+        return partitions.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the partitions in which messages wait, in ascending order. */
+  public List<TailPartition> listWaitingPartitions() {
+    return partitions.stream().filter(partition -> partition.getWaitingCount() > 0).toList();
+  }
+
+  /** Returns whether {@code partition} must be emptied for a split. */
+  boolean isClosed(TailPartition partition) {
+    return !splitKeys.isEmpty() && splitKeys.stream().anyMatch(partition::isDividedBy);
+  }
+
+  void addPartition(TailPartition partition) {
+    partitions.add(partition);
+    partitions.sort(Comparator.comparingLong(other -> other.range.start()));
+    waitingCount += partition.getWaitingCount();
+  }
+
+  /** Returns the partitions from {@code splitKey} on, and leaves them out of the queue's row. */
+  List<TailPartition> transferPartitions(long splitKey) {
+    List<TailPartition> transferred =
+        listStoredPartitions().stream()
+            .filter(partition -> partition.range.start() >= splitKey)
+            .toList();
+    storedEndKey = splitKey;
+    return transferred;
+  }
+
+  /**
+   * Returns the partitions that no split has taken. Reads use the others until the service stops.
+   */
+  List<TailPartition> listStoredPartitions() {
+    return storedEndKey == Long.MAX_VALUE
+        ? partitions
+        : partitions.stream().filter(partition -> partition.range.start() < storedEndKey).toList();
+  }
+
+  static long countWaitingMessages(List<TailPartition> partitions) {
+    return partitions.stream().mapToLong(TailPartition::getWaitingCount).sum();
+  }
+
+  /** Returns the route keys of a new partition for {@code routeKey}, which no partition has. */
+  KeyRange chooseRange(KeyRange queueRange, long routeKey) {
+    long width =
+        LongMath.divide(
+            queueRange.end() - queueRange.start(), PARTITION_COUNT, RoundingMode.CEILING);
+    long start = routeKey - (routeKey - queueRange.start()) % width;
+    long end = start + Math.min(width, queueRange.end() - start);
+    List<Long> boundaries = new ArrayList<>(splitKeys);
+    for (TailPartition partition : partitions) {
+      boundaries.add(partition.range.start());
+      boundaries.add(partition.range.end());
+    }
+    for (long boundary : boundaries) {
+      if (boundary <= routeKey) {
+        start = Math.max(start, boundary);
+      } else {
+        end = Math.min(end, boundary);
+      }
+    }
+    return new KeyRange(start, end);
+  }
+}

@@ -1,0 +1,313 @@
+package dev.tiller.queue.ordering;
+
+import dev.tiller.queue.ordering.TailPartition.PrefetchedRow;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.ShardComponent;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves messages from tails to their keys in order of arrival, just before their grants, so that a
+ * key's row is usually written first with its lease. A message of a blocked key makes no key ready,
+ * so admission continues past it.
+ */
+public final class TailAdmitter implements ShardComponent {
+  /** Admission keeps this many keys ready. */
+  private static final int MIN_READY_KEYS = 2;
+
+  /** Keys that are ready again after their grant delay the tail by this many grants per key. */
+  private static final int MAX_GRANTS_PER_KEY = 2;
+
+  /** The size of a read that no worker waits for, in pages. */
+  private static final int FORCED_READ_PAGES = 4;
+
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
+  private final TailEditor editor;
+  private final KeyListener listener;
+  private final TailPrefetcher prefetcher;
+  private final CoalescingTimer timer;
+  private final ArrayDeque<QueueState> scheduledQueues = new ArrayDeque<>();
+
+  /** The queue for which admission is on the call stack. */
+  private @Nullable QueueState currentQueue;
+
+  /** Creates an idle admitter. */
+  public TailAdmitter(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      KeyStates states,
+      TailEditor editor,
+      KeyListener listener) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.keys = keys;
+    this.editor = editor;
+    this.listener = listener;
+    prefetcher = new TailPrefetcher(runtime, keys, states, this::onRowsPrefetched);
+    timer = runtime.createTimer(this::runScheduledQueues);
+  }
+
+  /** Admits messages in a later task if the queue's workers, a barrier or a split need them. */
+  public void requestAdmission(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    if (needsKey(queue) || !tail.barriers.isEmpty() || !tail.splitKeys.isEmpty()) {
+      scheduleQueue(queue);
+    }
+  }
+
+  /** Replaces a key that has been taken for a grant from a queue with a tail. */
+  public void onKeyTaken(KeyEntry entry) {
+    QueueTail tail = entry.queue.getTail();
+    if (entry.messageCount > 1 || entry.isStuck()) {
+      tail.overtakingGrantCount =
+          Math.min(tail.overtakingGrantCount + 1, MAX_GRANTS_PER_KEY * runtime.sizes.pageRows());
+    }
+    currentQueue = entry.queue;
+    admitForWorkers(entry.queue);
+    currentQueue = null;
+  }
+
+  /**
+   * Runs {@code action}, possibly inline, once scans of the key rows see every message that the
+   * queue has now and that is at least {@code minAgeMs} old.
+   */
+  public void awaitAdmission(int queueId, long minAgeMs, Runnable action) {
+    DependentTask operation = new DependentTask();
+    QueueState queue = keys.getQueues().acquireQueue(queueId, operation);
+    operation.start(
+        () -> {
+          if (queue.hasTail()) {
+            long endNumber = metadata.getRow().getNextNumber();
+            queue.getTail().barriers.add(new QueueTail.Barrier(endNumber, minAgeMs, action));
+            scheduleQueue(queue);
+          } else {
+            queue.awaitAdmittedKeys(runtime.store, action);
+          }
+        });
+  }
+
+  /** Shrinks the windows, and takes the prefetched rows from queues that are not being consumed. */
+  @Override
+  public void onTick() {
+    for (QueueState queue : keys.getQueues().listQueuesWithPartitions()) {
+      QueueTail tail = queue.getTail();
+      tail.previousDemandCount = tail.demandCount;
+      tail.demandCount = 0;
+      tail.windowSize /= 2;
+      if (tail.previousDemandCount == 0 && (!queue.subscribed || !prefetcher.hasMemory())) {
+        tail.partitions.forEach(editor::releasePrefetchedRows);
+      }
+      requestAdmission(queue);
+    }
+  }
+
+  private boolean needsKey(QueueState queue) {
+    return queue.subscribed
+        && queue.hasTail()
+        && (queue.getReadyKeyCount() < MIN_READY_KEYS
+            || queue.getTail().overtakingGrantCount >= MAX_GRANTS_PER_KEY);
+  }
+
+  private void scheduleQueue(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    if (!tail.taskScheduled) {
+      tail.taskScheduled = true;
+      scheduledQueues.add(queue);
+      timer.scheduleWithin(0);
+    }
+  }
+
+  private void runScheduledQueues() {
+    for (int count = scheduledQueues.size(); count > 0; count--) {
+      QueueState queue = scheduledQueues.remove();
+      queue.getTail().taskScheduled = false;
+      currentQueue = queue;
+      admitForcedMessages(queue);
+      admitForWorkers(queue);
+      if (queue.subscribed && runtime.deliveryMemory.isExhausted()) {
+        releaseMemory(queue);
+      }
+      currentQueue = null;
+      releaseBarriers(queue);
+      listener.onQueueChanged(queue);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A queue has one state.
+  private void onRowsPrefetched(QueueState queue) {
+    if (queue != currentQueue) {
+      scheduleQueue(queue);
+    }
+  }
+
+  private void admitForWorkers(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    while (needsKey(queue) && canAdmit(queue)) {
+      TailPartition partition = selectPartition(tail);
+      if (partition != null) {
+        admitMessage(partition, true);
+      } else if (!readMissingHeads(queue)) {
+        break;
+      }
+    }
+    if (!tail.paused && tail.demandCount + tail.previousDemandCount > 0) {
+      readAhead(queue);
+    }
+  }
+
+  /**
+   * Returns the partition with the oldest message, or null if one of the heads is not in memory.
+   */
+  private static @Nullable TailPartition selectPartition(QueueTail tail) {
+    TailPartition oldest = null;
+    for (int index = 0; index < tail.partitions.size(); index++) {
+      TailPartition partition = tail.partitions.get(index);
+      if (partition.getWaitingCount() > 0
+          && (oldest == null || partition.headNumber < oldest.headNumber)) {
+        oldest = partition;
+      }
+    }
+    return oldest == null || oldest.prefetchedRows.isEmpty() ? null : oldest;
+  }
+
+  /** Admits what has been read, in any order, because grants pause while it takes the memory. */
+  private void releaseMemory(QueueState queue) {
+    for (TailPartition partition : queue.getTail().listWaitingPartitions()) {
+      while (!partition.prefetchedRows.isEmpty() && canAdmit(queue)) {
+        admitMessage(partition, true);
+      }
+    }
+  }
+
+  /** Reads the partitions that have no rows in memory, and returns whether one now has some. */
+  private boolean readMissingHeads(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    int windowSize = prefetcher.getWindowSize(tail);
+    boolean found = false;
+    for (TailPartition partition : tail.listWaitingPartitions()) {
+      if (partition.prefetchedRows.isEmpty()) {
+        found |=
+            prefetcher.requestRows(queue, partition, windowSize)
+                && !partition.prefetchedRows.isEmpty();
+      }
+    }
+    return found;
+  }
+
+  private void readAhead(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    int windowSize = prefetcher.getWindowSize(tail);
+    for (int index = 0; index < tail.partitions.size(); index++) {
+      TailPartition partition = tail.partitions.get(index);
+      if (partition.prefetchedRows.size() < windowSize
+          && !partition.prefetching
+          && partition.prefetchedRows.size() < partition.getWaitingCount()
+          && prefetcher.hasMemory()) {
+        prefetcher.requestRows(queue, partition, windowSize);
+      }
+    }
+  }
+
+  /** Admits one read's worth of each partition that a barrier or a split waits for. */
+  private void admitForcedMessages(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    if (tail.barriers.isEmpty() && tail.splitKeys.isEmpty()) {
+      return;
+    }
+    boolean admitted = false;
+    for (TailPartition partition : tail.listWaitingPartitions()) {
+      if (isForced(tail, partition) && canAdmit(queue) && partition.prefetchedRows.isEmpty()) {
+        prefetcher.requestRows(queue, partition, FORCED_READ_PAGES * runtime.sizes.pageRows());
+      }
+      while (!partition.prefetchedRows.isEmpty() && isForced(tail, partition) && canAdmit(queue)) {
+        admitMessage(partition, false);
+        admitted = true;
+      }
+    }
+    // No worker paces this admission, so the log does.
+    if (admitted && !tail.paused) {
+      pauseAdmission(queue);
+    }
+  }
+
+  private boolean isForced(QueueTail tail, TailPartition partition) {
+    return tail.isClosed(partition)
+        || tail.barriers.stream().anyMatch(barrier -> !hasPassed(partition, barrier));
+  }
+
+  /** If the result is false, admission resumes by itself, except in a deleted queue. */
+  private boolean canAdmit(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    if (!tail.paused
+        && (tail.copiedBytes > runtime.sizes.pageBytes() || runtime.store.isBatchFull())) {
+      pauseAdmission(queue);
+    }
+    return !tail.paused && !runtime.catalog.isDeleted(queue.queueId);
+  }
+
+  private void pauseAdmission(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    tail.paused = true;
+    runtime.paceCopies(
+        tail.copiedBytes,
+        () -> {
+          tail.paused = false;
+          scheduleQueue(queue);
+        });
+    tail.copiedBytes = 0;
+  }
+
+  private void admitMessage(TailPartition partition, boolean forWorkers) {
+    PrefetchedRow prefetched = partition.prefetchedRows.remove();
+    KeyEntry entry = prefetched.entry();
+    QueueTail tail = entry.queue.getTail();
+    runtime.deliveryMemory.releaseBytes(prefetched.getHeapBytes());
+    tail.copiedBytes += editor.admitMessage(partition, prefetched);
+    if (forWorkers) {
+      tail.demandCount++;
+      if (partition.prefetchedRows.isEmpty() && partition.prefetching) {
+        // The workers have overtaken the read.
+        tail.windowSize = 2 * prefetcher.getWindowSize(tail);
+      }
+      if (entry.messageCount == 1) {
+        tail.overtakingGrantCount = Math.max(0, tail.overtakingGrantCount - MAX_GRANTS_PER_KEY);
+        TailRow row = prefetched.row();
+        if (entry.headTailPosition != 0
+            && runtime.deliveryMemory.fitsInHalf(row.getMessageRowBytes())) {
+          entry.cacheHeadRow(row.getMessageRow(), runtime.deliveryMemory);
+        }
+        keys.addKeyIfReady(entry);
+      }
+    }
+    keys.releaseKey(entry);
+  }
+
+  private void releaseBarriers(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    if (tail.barriers.isEmpty()) {
+      return;
+    }
+    boolean deleted = runtime.catalog.isDeleted(queue.queueId);
+    for (QueueTail.Barrier barrier : List.copyOf(tail.barriers)) {
+      if (deleted
+          || tail.partitions.stream().allMatch(partition -> hasPassed(partition, barrier))) {
+        tail.barriers.remove(barrier);
+        queue.awaitAdmittedKeys(runtime.store, barrier.action());
+      }
+    }
+  }
+
+  private boolean hasPassed(TailPartition partition, QueueTail.Barrier barrier) {
+    long maxAgeMs = runtime.loop.getWallClockMs() - partition.headStoredAtMs;
+    return partition.getWaitingCount() == 0
+        || partition.headNumber >= barrier.endNumber()
+        || (maxAgeMs >= 0 && maxAgeMs < barrier.minAgeMs());
+  }
+}

@@ -1,0 +1,265 @@
+package dev.tiller.queue.ordering;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.BufferWriter;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every change to the rows of a {@link QueueTail}. While a partition has waiting messages, every
+ * new message of its route keys joins it, which keeps each key's order.
+ */
+public final class TailEditor {
+  /** While memory for keys is scarce, a tail starts at this fraction of a page of ready keys. */
+  private static final int SCARCE_MEMORY_DIVISOR = 16;
+
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
+  private final KeyEditor editor;
+  private final TailIndex index;
+  private LongConsumer appendListener = routeKey -> {};
+
+  TailEditor(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, KeyEditor editor) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.keys = keys;
+    this.editor = editor;
+    index = new TailIndex(runtime);
+  }
+
+  /** Makes {@code listener} receive the route key of each message that joins a tail. */
+  public void setAppendListener(LongConsumer listener) {
+    appendListener = listener;
+  }
+
+  /** Returns whether a due message with {@code routeKey} is certain to join a tail. */
+  public boolean hasWaitingMessages(long routeKey) {
+    QueueState queue = keys.getQueues().getQueue(RouteKeys.getQueueId(routeKey));
+    TailPartition partition = queue.hasTail() ? queue.getTail().findPartition(routeKey) : null;
+    return partition != null && partition.getWaitingCount() > 0;
+  }
+
+  /**
+   * Stores a due message in its queue's tail, and returns false if it must join its key instead.
+   *
+   * @param extras as for {@link KeyEditor#appendMessage}
+   */
+  public boolean tryAppendMessage(MessageView view, @Nullable TransferRecord extras) {
+    long routeKey = view.routeKey();
+    QueueState queue = keys.getQueues().getQueue(RouteKeys.getQueueId(routeKey));
+    if (!queue.hasTail() && !shouldStartTail(queue)) {
+      return false;
+    }
+    QueueTail tail = queue.getTail();
+    TailPartition partition = tail.findPartition(routeKey);
+    if (partition == null) {
+      partition = createPartition(queue, routeKey);
+    } else if (partition.getWaitingCount() == 0 && tail.isClosed(partition)) {
+      return false;
+    }
+    boolean unkeyed = view.key().getLength() == 0;
+    byte[] key =
+        unkeyed
+            ? keys.createSyntheticKey(routeKey)
+            : view.key().copyToArray(0, view.key().getLength());
+    StoredMessage message = editor.createMessage(queue, key, view, extras);
+    if (partition.getWaitingCount() == 0) {
+      partition.setHead(message);
+    }
+    partition.hasAttachedRows |= view.isTimer() || message.attributes().getBodyNumber() != 0;
+    tail.waitingCount++;
+    BufferWriter writer = beginRow(partition, ++partition.lastPosition);
+    runtime.store.beginValue();
+    TailRow.writeHeader(writer, routeKey, key, unkeyed);
+    message.writeRow(writer);
+    runtime.store.endInsert();
+    index.addKey(partition, routeKey, key);
+    runtime.metrics.tailMessages.increment();
+    appendListener.accept(routeKey);
+    keys.requestReadyKeys(queue);
+    return true;
+  }
+
+  /**
+   * Deletes the waiting messages of {@code partition} up to {@code row}, and returns their number.
+   * If {@link TailPartition#needsReadToDiscard}, {@code row} must be the first.
+   */
+  public long discardMessages(QueueState queue, TailPartition partition, TailRow row) {
+    long count = row.position() - partition.cursor;
+    StoredMessage message = row.readMessage();
+    releasePrefetchedRows(partition);
+    QueueRow.Builder counts = advanceCursor(queue, partition, count, message);
+    counts.setMessageCount(counts.getMessageCount() - count);
+    editor.deleteAttachedRows(row.getOwnerRowKey(), message);
+    trimIfFinished(queue, partition);
+    queue.calibrateDepth();
+    keys.requestReadyKeys(queue);
+    return count;
+  }
+
+  /**
+   * Deletes the remaining rows of a deleted queue that has no messages, and returns false if a
+   * reader still needs some.
+   */
+  public boolean tryDeletePartitions(QueueState queue) {
+    for (TailPartition partition : List.copyOf(queue.getPartitions())) {
+      partition.clearReferences();
+      trimPartition(queue, partition);
+    }
+    return queue.getPartitions().isEmpty();
+  }
+
+  /**
+   * Moves the first waiting message of {@code partition} to the end of its key, and returns the
+   * bytes that this copied. A message that becomes the key's first stays in its row.
+   */
+  int admitMessage(TailPartition partition, TailPartition.PrefetchedRow prefetched) {
+    KeyEntry entry = prefetched.entry();
+    TailRow row = prefetched.row();
+    StoredMessage message = prefetched.message();
+    checkState(
+        row.position() == partition.cursor + 1,
+        "position %s does not follow the tail's cursor %s",
+        row.position(),
+        partition.cursor);
+    QueueTail tail = entry.queue.getTail();
+    advanceCursor(entry.queue, partition, 1, message);
+    tail.lastAdmissionBatch = runtime.store.getOpenBatch();
+    entry.unkeyed = row.isUnkeyed();
+    int rowBytes = row.getMessageRowBytes();
+    int bodyRowBytes = message.attributes().getBodyNumber() == 0 ? 0 : Limits.MAX_BODY_BYTES;
+    // A key's sequences never repeat only because each of its messages consumes a number here.
+    editor.extendKey(entry, metadata.allocateNumber(), message, rowBytes + bodyRowBytes);
+    if (entry.messageCount == 1 && !tail.isClosed(partition)) {
+      entry.headTailPosition = row.position();
+      entry.lastMessagePosition = RowStore.NO_POSITION;
+      partition.addReference(row.position());
+      return 0;
+    }
+    entry.lastMessagePosition = copyRow(entry, entry.messageCount - 1, row);
+    trimIfFinished(entry.queue, partition);
+    return rowBytes;
+  }
+
+  /** Copies an admitted row if it holds the key's first message, and returns the copied bytes. */
+  int replaceReference(KeyEntry entry, TailRow row) {
+    if (entry.headTailPosition != row.position()) {
+      return 0;
+    }
+    copyRow(entry, 0, row);
+    clearReference(entry);
+    return row.getMessageRowBytes();
+  }
+
+  /** Ends the key's reference to the row of its first message, which a later trim deletes. */
+  void clearReference(KeyEntry entry) {
+    TailPartition partition = entry.getTailPartition();
+    partition.removeReference(entry.headTailPosition);
+    entry.headTailPosition = 0;
+    entry.cacheHeadRow(null, runtime.deliveryMemory);
+    keys.markDirty(entry);
+    trimIfFinished(entry.queue, partition);
+  }
+
+  /** Deletes the rows below the first that is needed, and the partition with its last row. */
+  void trimPartition(QueueState queue, TailPartition partition) {
+    long position = partition.getFirstLivePosition() - 1;
+    for (int pinIndex = 0; pinIndex < partition.pinnedPositions.size(); pinIndex++) {
+      position = Math.min(position, partition.pinnedPositions.getLong(pinIndex));
+    }
+    if (position <= partition.trimPosition) {
+      return;
+    }
+    beginRow(partition, position);
+    runtime.store.endDelete();
+    index.trimIndex(partition, position);
+    partition.advanceTrimPosition(position);
+    keys.getQueues().editCounts(queue);
+    if (position == partition.lastPosition) {
+      keys.getQueues().removePartition(queue, partition);
+    }
+  }
+
+  /** Forgets the rows that have been read ahead. */
+  void releasePrefetchedRows(TailPartition partition) {
+    while (!partition.prefetchedRows.isEmpty()) {
+      TailPartition.PrefetchedRow prefetched = partition.prefetchedRows.remove();
+      runtime.deliveryMemory.releaseBytes(prefetched.getHeapBytes());
+      keys.releaseKey(prefetched.entry());
+    }
+  }
+
+  private void trimIfFinished(QueueState queue, TailPartition partition) {
+    if (partition.isFinished()) {
+      trimPartition(queue, partition);
+    }
+  }
+
+  /**
+   * Returns whether the queue has more ready keys than its workers will take soon. A short burst
+   * starts no tail: its rows cancel in memory, and the deferred voter never receives them.
+   */
+  private boolean shouldStartTail(QueueState queue) {
+    int readyCount = queue.getReadyKeyCount();
+    int pageRows = runtime.sizes.pageRows();
+    boolean lagging =
+        readyCount >= runtime.sizes.maxReadyKeys()
+            || (readyCount > pageRows / SCARCE_MEMORY_DIVISOR
+                && runtime.cachedKeyMemory.isHalfExhausted())
+            || (readyCount >= pageRows
+                && runtime.loop.getWallClockMs() - queue.getOldestStoredAtMs()
+                    >= runtime.timing.tickMs());
+    return lagging && runtime.catalog.hasFeatureLevel(FeatureLevel.V4);
+  }
+
+  /** Every message consumes a number, so the positions exceed those of all earlier partitions. */
+  private TailPartition createPartition(QueueState queue, long routeKey) {
+    KeyRange range = queue.getTail().chooseRange(queue.range, routeKey);
+    long trimPosition = metadata.getRow().getNextNumber() * TailIndex.CHUNK_SIZE;
+    TailPartition partition =
+        new TailPartition(
+            queue.queueId, TailPartition.createRow(range).setTrimPosition(trimPosition).build());
+    keys.getQueues().addPartition(queue, partition);
+    metadata.getRow().setHasTails(true);
+    return partition;
+  }
+
+  private QueueRow.Builder advanceCursor(
+      QueueState queue, TailPartition partition, long count, StoredMessage lastMessage) {
+    partition.cursor += count;
+    queue.getTail().waitingCount -= count;
+    TailPartition.PrefetchedRow next = partition.prefetchedRows.peek();
+    partition.setHead(next == null ? lastMessage : next.message());
+    partition.headKnown = next != null;
+    return keys.getQueues().editCounts(queue);
+  }
+
+  /** Returns the log position of the new message row. */
+  private long copyRow(KeyEntry entry, long messageIndex, TailRow row) {
+    BufferWriter writer = editor.beginMessageRow(entry, messageIndex);
+    runtime.store.beginValue();
+    writer.writeBytes(row.getMessageRow());
+    runtime.metrics.copiedTailMessages.increment();
+    return runtime.store.endInsert();
+  }
+
+  private BufferWriter beginRow(TailPartition partition, long position) {
+    BufferWriter writer = runtime.store.beginRow(Tables.TAIL, partition.range.start());
+    writer.writeLong(position);
+    return writer;
+  }
+}

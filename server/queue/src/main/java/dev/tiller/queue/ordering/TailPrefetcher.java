@@ -1,0 +1,136 @@
+package dev.tiller.queue.ordering;
+
+import com.google.common.primitives.Ints;
+import dev.tiller.queue.ordering.TailPartition.PrefetchedRow;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads the next waiting rows of partitions, with their keys and states, ahead of admission. */
+final class TailPrefetcher {
+  private static final int MAX_CONCURRENT_READS = 32;
+
+  /** The smallest read has this fraction of a page. */
+  private static final int MIN_WINDOW_DIVISOR = 32;
+
+  /** Each partition is read about this often in a tick. */
+  private static final int READS_PER_TICK = 4;
+
+  /** Rows are read ahead until half of the delivery memory, less this fraction of it, is used. */
+  private static final int HEADROOM_DIVISOR = 8;
+
+  private record Read(QueueState queue, TailPartition partition, int rowCount) {}
+
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final KeyStates states;
+  private final Consumer<QueueState> onRowsAdded;
+  private final TailReader reader;
+  private final CoalescingTimer timer;
+  private final ArrayDeque<Read> waitingReads = new ArrayDeque<>();
+  private int runningReadCount;
+
+  TailPrefetcher(
+      ShardRuntime runtime, KeyTable keys, KeyStates states, Consumer<QueueState> onRowsAdded) {
+    this.runtime = runtime;
+    this.keys = keys;
+    this.states = states;
+    this.onRowsAdded = onRowsAdded;
+    reader = new TailReader(runtime);
+    timer = runtime.createTimer(this::startWaitingReads);
+  }
+
+  /** Returns whether rows may stay in memory until their admission. */
+  boolean hasMemory() {
+    return runtime.deliveryMemory.fitsInHalf(
+        runtime.deliveryMemory.getLimitBytes() / HEADROOM_DIVISOR);
+  }
+
+  int getWindowSize(QueueTail tail) {
+    int pageRows = runtime.sizes.pageRows();
+    int minSize = Math.max(1, pageRows / MIN_WINDOW_DIVISOR);
+    if (!hasMemory()) {
+      return minSize;
+    }
+    int demandCount = Math.max(tail.demandCount, tail.previousDemandCount);
+    int demandSize = demandCount / READS_PER_TICK / Math.max(1, tail.partitions.size());
+    return Ints.constrainToRange(Math.max(demandSize, tail.windowSize), minSize, pageRows);
+  }
+
+  /**
+   * Reads up to {@code rowCount} more rows, possibly inline, unless a read is running or none are
+   * left. Returns whether it has started one.
+   */
+  boolean requestRows(QueueState queue, TailPartition partition, int rowCount) {
+    if (partition.prefetching || getNextPosition(partition) > partition.lastPosition) {
+      return false;
+    }
+    partition.prefetching = true;
+    Read read = new Read(queue, partition, rowCount);
+    if (runningReadCount < MAX_CONCURRENT_READS && waitingReads.isEmpty()) {
+      startRead(read);
+    } else {
+      waitingReads.add(read);
+    }
+    return true;
+  }
+
+  private static long getNextPosition(TailPartition partition) {
+    return partition.cursor + partition.prefetchedRows.size() + 1;
+  }
+
+  private void startWaitingReads() {
+    while (runningReadCount < MAX_CONCURRENT_READS && !waitingReads.isEmpty()) {
+      startRead(waitingReads.remove());
+    }
+  }
+
+  private void startRead(Read read) {
+    runningReadCount++;
+    long position = getNextPosition(read.partition);
+    if (position > read.partition.lastPosition) {
+      addRows(read, List.of());
+    } else {
+      reader.readRows(read.partition, position, read.rowCount, rows -> loadKeys(read, rows));
+    }
+  }
+
+  private void loadKeys(Read read, List<TailRow> rows) {
+    DependentTask loads = new DependentTask();
+    List<PrefetchedRow> prefetchedRows = new ArrayList<>(rows.size());
+    for (TailRow row : rows) {
+      KeyEntry entry = keys.awaitKey(keys.acquireKey(row.getRouteKey(), row.getKey()), loads);
+      prefetchedRows.add(new PrefetchedRow(row, row.readMessage(), entry));
+    }
+    loads.start(() -> addRows(read, prefetchedRows));
+  }
+
+  private void addRows(Read read, List<PrefetchedRow> rows) {
+    TailPartition partition = read.partition;
+    for (PrefetchedRow prefetched : rows) {
+      // A purge may have moved the cursor, and a tick may have released the preceding rows.
+      if (prefetched.row().position() != getNextPosition(partition)) {
+        keys.releaseKey(prefetched.entry());
+        continue;
+      }
+      if (partition.prefetchedRows.isEmpty()) {
+        partition.setHead(prefetched.message());
+      }
+      partition.prefetchedRows.add(prefetched);
+      runtime.deliveryMemory.addBytes(prefetched.getHeapBytes());
+      if (read.queue.subscribed && !prefetched.row().isUnkeyed()) {
+        states.prefetchTailState(prefetched.entry());
+      }
+    }
+    partition.prefetching = false;
+    runningReadCount--;
+    if (!waitingReads.isEmpty()) {
+      timer.scheduleWithin(0);
+    }
+    onRowsAdded.accept(read.queue);
+  }
+}
