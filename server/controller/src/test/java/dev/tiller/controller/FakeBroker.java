@@ -298,6 +298,9 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
+  public void setFeatureLevel(int featureLevel) {}
+
+  @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {}
 
   @Override

@@ -256,6 +256,15 @@ final class Election {
             new AwaitedVoter(voterId, isEmpty ? WaitReason.EMPTY : WaitReason.UNVERIFIED));
       }
     }
+    Demotion demotion = log.getMembership().getDemotion();
+    if (demotion.getVoterId() != RaftNode.NO_REPLICA
+        && !demotion.getJoint()
+        && awaitedVoters.stream().noneMatch(voter -> voter.reason() == WaitReason.EMPTY)) {
+      // Neither the demoted voter nor a vouch would complete a quorum.
+      awaitedVoters.removeIf(
+          voter ->
+              voter.replicaId() == demotion.getVoterId() || voter.reason() == WaitReason.UNVERIFIED);
+    }
     // Only voters send the pre-votes from which this is known.
     return quorum.isReached() || !local.isVoter() ? List.of() : List.copyOf(awaitedVoters);
   }

@@ -17,6 +17,11 @@ final class FollowerProgress {
   private final int timeoutTicks;
   private boolean isVoter;
   private long idleTicks;
+
+  /** Unlike {@link #idleTicks}, any evidence that the follower runs resets it. */
+  private long silenceTicks;
+
+  private boolean wasHeard;
   private long incarnation = UNKNOWN_INCARNATION;
   private Verification verification = Verification.UNVERIFIED;
   private long processId;
@@ -48,6 +53,23 @@ final class FollowerProgress {
 
   boolean isActive() {
     return idleTicks < timeoutTicks;
+  }
+
+  long getIdleTicks() {
+    return idleTicks;
+  }
+
+  long getSilenceTicks() {
+    return silenceTicks;
+  }
+
+  boolean wasHeard() {
+    return wasHeard;
+  }
+
+  void recordPresence() {
+    silenceTicks = 0;
+    wasHeard = true;
   }
 
   Verification getVerification() {
@@ -103,11 +125,13 @@ final class FollowerProgress {
   void postponeTimeout() {
     if (isActive()) {
       idleTicks = 0;
+      silenceTicks = 0;
     }
   }
 
   void onTick() {
     idleTicks++;
+    silenceTicks++;
   }
 
   void recordSender(RaftMessage response, long lastIndex) {

@@ -21,6 +21,7 @@ final class Leader {
   private final LocalReplica local;
   private final RaftLog log;
   private final long firstIndex;
+  private final DemotionPlanner demotionPlanner;
 
   /** The tick of the last {@link RaftMessage.HistoryConflict} from each member that sent one. */
   private final Map<Integer, Long> conflictTicks = new TreeMap<>();
@@ -40,6 +41,7 @@ final class Leader {
     this.local = local;
     this.log = local.getLog();
     firstIndex = log.getLastIndex() + 1;
+    demotionPlanner = new DemotionPlanner(local);
     updateReplicators(log.getMembership());
   }
 
@@ -56,6 +58,7 @@ final class Leader {
 
   void onTick() {
     currentTick++;
+    demotionPlanner.onTick();
     caughtUpIndex = commitIndexAtLastTick;
     commitIndexAtLastTick = log.getCommitIndex();
     for (Replicator replicator : replicators) {
@@ -138,6 +141,13 @@ final class Leader {
     replicator.sendEntries();
   }
 
+  void recordPresence(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    if (replicator != null) {
+      replicator.getProgress().recordPresence();
+    }
+  }
+
   void onSlowTransfer(int replicaId) {
     Replicator replicator = findReplicator(replicaId);
     if (replicator != null) {
@@ -206,6 +216,7 @@ final class Leader {
         && replicator != null
         && isCaughtUp(replicator)
         && replicator.getProgress().hasConfirmedVerification()
+        && endDemotion()
         && endReplacement()
         && changeMembership(Memberships.promoteLearner(membership, replicaId, findAbsentVoter()));
   }
@@ -217,8 +228,13 @@ final class Leader {
         && hasQuorum(remaining, Replicator::isReplicating)
         && (Memberships.isLearner(membership, replicaId)
             || Memberships.isInReplacement(membership.getReplacement(), replicaId)
-            || endReplacement())
+            || (endDemotion() && endReplacement()))
         && changeMembership(remaining);
+  }
+
+  boolean updateDemotion() {
+    Membership membership = demotionPlanner.planStep(replicators);
+    return membership != null && changeMembership(membership);
   }
 
   boolean startTransfer(int targetId) {
@@ -334,6 +350,16 @@ final class Leader {
         .min(Comparator.comparingLong(FollowerProgress::getMatchIndex))
         .map(FollowerProgress::getId)
         .orElse(RaftNode.NO_REPLICA);
+  }
+
+  /** Returns true if there is no {@link Demotion}, and otherwise takes a step towards its end. */
+  private boolean endDemotion() {
+    if (!log.getMembership().hasDemotion()) {
+      return true;
+    }
+    demotionPlanner.suspendDemotion();
+    updateDemotion();
+    return false;
   }
 
   /**

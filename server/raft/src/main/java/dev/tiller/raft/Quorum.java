@@ -12,6 +12,11 @@ package dev.tiller.raft;
  * <p>During a {@link VoterReplacement}, half of the voters are also an ordinary quorum if they are
  * verified and include neither of the two that it names. That is Raft's joint consensus.
  *
+ * <p>During a {@link Demotion}, every quorum contains both other voters, so an intact one has every
+ * committed entry and neither needs to be verified. An empty one may be a former member with a
+ * stale tombstone, beside a disk that was rolled back to the demotion. It therefore counts only
+ * beside a verified one, or in an enlarged quorum.
+ *
  * <p>One of two voters may have removed the other and committed alone. With fewer than three
  * voters, an empty one therefore counts only if the caller's log is known to be complete.
  */
@@ -20,7 +25,11 @@ final class Quorum {
 
   private final int voterCount;
   private final VoterReplacement replacement;
+  private final Demotion demotion;
   private final int maxEmptyCount;
+  private int pairCount;
+  private boolean hasVerifiedPairVoter;
+  private boolean hasEmptyPairVoter;
   private int jointCount;
   private int verifiedCount;
   private int unverifiedCount;
@@ -30,6 +39,7 @@ final class Quorum {
   Quorum(Membership membership, boolean hasAllCommittedEntries) {
     voterCount = membership.getVotersCount();
     replacement = membership.getReplacement();
+    demotion = membership.getDemotion();
     maxEmptyCount = requiresAllVoters(membership) && !hasAllCommittedEntries ? 0 : 1;
   }
 
@@ -39,6 +49,11 @@ final class Quorum {
   }
 
   void addVoter(int voterId, Verification verification) {
+    if (voterId != demotion.getVoterId()) {
+      pairCount++;
+      hasVerifiedPairVoter |= verification == Verification.VERIFIED;
+      hasEmptyPairVoter |= verification == Verification.EMPTY;
+    }
     if (verification == Verification.VERIFIED) {
       verifiedCount++;
       if (replacement.getPromotedId() != RaftNode.NO_REPLICA
@@ -53,6 +68,14 @@ final class Quorum {
   }
 
   boolean isReached() {
+    if (demotion.getVoterId() == RaftNode.NO_REPLICA) {
+      return isReachedWithoutDemotion();
+    }
+    boolean isPairSufficient = !demotion.getJoint() && (hasVerifiedPairVoter || !hasEmptyPairVoter);
+    return pairCount == 2 && (isPairSufficient || isReachedWithoutDemotion());
+  }
+
+  private boolean isReachedWithoutDemotion() {
     int majority = voterCount / 2 + 1;
     // Two empty voters may be former members that lost their tombstones, so only one counts.
     int totalCount = verifiedCount + unverifiedCount + Math.min(maxEmptyCount, emptyCount);

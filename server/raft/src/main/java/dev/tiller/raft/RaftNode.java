@@ -109,6 +109,7 @@ public final class RaftNode {
     if (message.term() > getTerm() && !message.isPreVoteRequest()) {
       advanceTerm(message.term());
     }
+    recordPresence(message.senderId());
     boolean isCurrentTerm = message.term() == getTerm();
     RaftMessage.Body body = message.body();
     if (body instanceof AppendRequest request) {
@@ -227,7 +228,7 @@ public final class RaftNode {
    * nothing if it does not apply, if this replica is not a leader that has committed in its term,
    * or if another change or a leadership transfer is in progress. A change of a voter that a {@link
    * VoterReplacement} does not name proposes the end of that replacement instead, and returns
-   * false.
+   * false. The same applies to any change of a voter during a {@link Demotion}.
    */
   public boolean addLearner(int replicaId) {
     return leader != null && leader.addLearner(replicaId);
@@ -247,6 +248,21 @@ public final class RaftNode {
    */
   public boolean removeMember(int replicaId) {
     return leader != null && leader.removeMember(replicaId);
+  }
+
+  /**
+   * Proposes the next step of a silent voter's {@link Demotion}, or of its end; returns whether it
+   * did. The host calls it on every tick, once all replicas understand demotions.
+   */
+  public boolean updateDemotion() {
+    return leader != null && leader.updateDemotion();
+  }
+
+  /** Reports evidence that {@code replicaId} runs, which prevents or ends its demotion. */
+  public void recordPresence(int replicaId) {
+    if (leader != null) {
+      leader.recordPresence(replicaId);
+    }
   }
 
   /**

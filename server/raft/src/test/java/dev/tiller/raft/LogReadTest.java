@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 /** The log grows by at least 500 bytes per disk operation, and {@code maxAppendBytes} is 200. */
 class LogReadTest {
-  private static final RaftSettings SETTINGS = new RaftSettings(10, 200, 5000, 300);
+  private static final RaftSettings SETTINGS = new RaftSettings(10, 60, 200, 5000, 300);
   private static final String PAYLOAD = "p".repeat(100);
   private static final int DISK_DELAY_MS = 5;
   private static final int MAX_LAG_ENTRIES = 50;

@@ -30,19 +30,24 @@ final class RaftSimulation {
   private int damagedReplicaId = RaftNode.NO_REPLICA;
   private int proposalCount;
 
-  /** With {@code replacesProcess}, the process of the first damaged disk keeps running too. */
-  RaftSimulation(long seed, boolean replacesProcess) {
+  /**
+   * With {@code replacesProcess}, the process of the first damaged disk keeps running too. With
+   * {@code demotesVoters}, the group starts with three voters.
+   */
+  RaftSimulation(long seed, boolean replacesProcess, boolean demotesVoters) {
     this.replacesProcess = replacesProcess;
     random = new SplittableRandom(seed);
-    int voterCount = VOTER_COUNTS[random.nextInt(VOTER_COUNTS.length)];
+    int voterCount = demotesVoters ? 3 : VOTER_COUNTS[random.nextInt(VOTER_COUNTS.length)];
     hasDiskFaults = voterCount >= MIN_VOTERS_FOR_DISK_FAULTS && random.nextInt(5) > 0;
     RaftSettings settings =
         new RaftSettings(
             random.nextInt(RaftSettings.MIN_ELECTION_TICKS, 11),
+            2 << (seed % 4),
             1 << random.nextInt(9),
             1 << random.nextInt(11),
             1 << random.nextInt(12));
     cluster = new TestCluster(voterCount, settings, random);
+    cluster.demotesVoters = demotesVoters;
     cluster.networkDelayMs = createDelayDistribution();
     cluster.diskDelayMs = createDelayDistribution();
     cluster.messageObserver =
@@ -122,6 +127,7 @@ final class RaftSimulation {
   private void changeMembership(TestReplica leader) {
     Membership membership = leader.node.getMembership();
     int id = pickReplica().id;
+    countIf("change during a demotion", membership.hasDemotion());
     countIf("change during a replacement", membership.hasReplacement());
     if (membership.getLearnersCount() > 0 && random.nextBoolean()) {
       countIf("promotion", leader.node.promoteLearner(pickElement(membership.getLearnersList())));
@@ -196,6 +202,7 @@ final class RaftSimulation {
     if (backups != null && random.nextInt(4) > 0) {
       disk = random.nextBoolean() ? backups.get(backups.size() - 1) : pickElement(backups);
     }
+    countIf("damage during a demotion", cluster.checker.getCommittedMembership().hasDemotion());
     cluster.countEvent(disk.hasCheckpoint() ? "rolled-back disk" : "empty disk");
     if (replacesProcess) {
       cluster.countEvent("replaced process");
@@ -224,7 +231,7 @@ final class RaftSimulation {
 
   private boolean hasConverged() {
     RaftNode leader = cluster.findLeader().orElseThrow().node;
-    return Memberships.listMembers(leader.getMembership()).stream()
+    return !leader.getMembership().hasDemotion() && Memberships.listMembers(leader.getMembership()).stream()
         .allMatch(
             id ->
                 isVerified(id)

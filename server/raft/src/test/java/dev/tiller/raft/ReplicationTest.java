@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
-  private static final RaftSettings SETTINGS = new RaftSettings(10, 200, 500, 1000);
+  private static final RaftSettings SETTINGS = new RaftSettings(10, 60, 200, 500, 1000);
   private static final String PAYLOAD = "p".repeat(100);
   private static final int ENTRY_COUNT = 50;
 

@@ -39,6 +39,9 @@ final class TestCluster {
 
   Predicate<Envelope> dropFilter = envelope -> false;
 
+  /** Whether each tick calls {@link RaftNode#updateDemotion}. */
+  boolean demotesVoters;
+
   /** Selects the senders whose messages go to the process that {@link #replaceProcess} replaced. */
   IntPredicate reachesReplacedProcess = senderId -> false;
 

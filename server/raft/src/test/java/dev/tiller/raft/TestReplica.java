@@ -129,6 +129,9 @@ final class TestReplica implements RaftHost {
     if (isResponsive()) {
       runInput(node::onTick);
     }
+    if (isResponsive() && cluster.demotesVoters) {
+      runInput(node::updateDemotion);
+    }
   }
 
   void onMessage(RaftMessage message) {

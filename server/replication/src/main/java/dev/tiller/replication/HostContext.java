@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.recovery.Recovery;
@@ -44,6 +45,8 @@ final class HostContext {
 
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
+
+  volatile int featureLevel = FeatureLevel.V3;
 
   HostContext(HostEnvironment environment, Recovery.Result recovered) {
     this.environment = environment;

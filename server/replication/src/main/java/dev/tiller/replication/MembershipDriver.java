@@ -176,6 +176,7 @@ final class MembershipDriver {
             follower ->
                 !follower.active()
                     || !follower.verified()
+                    || follower.replicaId() == node.getMembership().getDemotion().getVoterId()
                     || isFollowerDamaged.test(follower.replicaId())
                     || follower.matchIndex() < Math.max(1, requiredIndex))
         .map(FollowerStatus::replicaId)

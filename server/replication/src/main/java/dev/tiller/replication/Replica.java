@@ -58,6 +58,7 @@ final class Replica {
   final MembershipDriver membershipDriver;
   final SplitDriver splitDriver;
   final ReplicaRepair repair;
+  private final DemotionDriver demotionDriver;
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;
@@ -106,6 +107,7 @@ final class Replica {
             electionTicks,
             onIntact -> rows.verifyStoredRows(onIntact, this::onUnreadableRows));
     membershipDriver = new MembershipDriver(node, loop.getBrokerId(), followerRepairs::isDamaged);
+    demotionDriver = new DemotionDriver(node, () -> host.featureLevel, host.metrics.demotions, shard::sendMessage);
     RowExchange rowExchange =
         new RowExchange(
             node, rows, host.storage, loop.eventLoop, host.settings.snapshots().chunkBytes());
@@ -224,6 +226,7 @@ final class Replica {
           shard.shardId);
     }
     node.onMessage(message);
+    demotionDriver.onRaftMessage(message);
     advance();
     if (message.body() instanceof RaftMessage.TimeoutNow) {
       leaderTracker.onLeadershipOffered();
@@ -313,7 +316,11 @@ final class Replica {
     deferredAppends.onTick();
     rows.onTick();
     snapshotSenders.onTick();
-    membershipDriver.onTick(session != null && !session.isSplitting());
+    boolean mayChangeMembership = session != null && !session.isSplitting();
+    membershipDriver.onTick(mayChangeMembership);
+    if (mayChangeMembership) {
+      demotionDriver.updateDemotion();
+    }
     advanceRepairs();
     catchUpLimiter.onTick();
     if (session != null) {

@@ -170,6 +170,11 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
+  public void setFeatureLevel(int featureLevel) {
+    host.featureLevel = featureLevel;
+  }
+
+  @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {
     host.exclusionIndexes = Map.copyOf(membershipIndexes);
   }

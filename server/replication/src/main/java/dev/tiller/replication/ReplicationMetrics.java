@@ -25,6 +25,7 @@ final class ReplicationMetrics {
   final Counter snapshotBytes;
   final Counter installedSnapshots;
   final Counter abortedSnapshots;
+  final Counter demotions;
   final Counter splits;
   final Counter splitChildren;
   final Counter skippedSplits;
@@ -56,6 +57,7 @@ final class ReplicationMetrics {
     snapshotBytes = registry.counter(PREFIX + "snapshot.bytes");
     installedSnapshots = registry.counter(PREFIX + "snapshots.installed");
     abortedSnapshots = registry.counter(PREFIX + "snapshots.aborted");
+    demotions = registry.counter(PREFIX + "demotions");
     splits = registry.counter(PREFIX + "splits.applied");
     splitChildren = registry.counter(PREFIX + "splits.children");
     skippedSplits = registry.counter(PREFIX + "splits.skipped");

@@ -28,7 +28,7 @@ public record ReplicationSettings(
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(
           100,
-          new RaftSettings(10, MIB, 12L * MIB, 4L * MIB),
+          new RaftSettings(10, 60, MIB, 12L * MIB, 4L * MIB),
           4 * MIB,
           16L * MIB,
           MIB,

@@ -76,7 +76,7 @@ class RowExchangeTest {
   private static ReplicationSettings createSettings(int electionTicks) {
     return new ReplicationSettings(
         SETTINGS.tickMs(),
-        new RaftSettings(electionTicks, 512, 2048, 2048),
+        new RaftSettings(electionTicks, 60, 512, 2048, 2048),
         SETTINGS.maxBatchBytes(),
         SETTINGS.maxUncommittedBytes(),
         SETTINGS.deferralBytesPerSecond(),

@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -36,6 +37,9 @@ public final class Simulation {
   /** One seed in this many starts at the previous feature level, and is upgraded under faults. */
   private static final int UPGRADE_SEED_INTERVAL = 4;
 
+  /** One seed in this many demotes a voter during a short fault, so that others overlap with it. */
+  private static final int SHORT_DEMOTION_SEED_INTERVAL = 3;
+
   private Simulation() {}
 
   /** Runs a seed. The same seed gives the same run, with or without a trace. */
@@ -45,10 +49,13 @@ public final class Simulation {
     Throwable failure = null;
     try {
       boolean upgrades = seed % UPGRADE_SEED_INTERVAL == 0;
-      Map<String, String> settings =
-          upgrades
-              ? Map.of("control.initial-feature-level", Integer.toString(FeatureLevel.V3))
-              : Map.of();
+      Map<String, String> settings = new TreeMap<>();
+      if (upgrades) {
+        settings.put("control.initial-feature-level", Integer.toString(FeatureLevel.V3));
+      }
+      if (seed % SHORT_DEMOTION_SEED_INTERVAL == 0) {
+        settings.put("replication.raft.demotion-ticks", "4");
+      }
       runAndCheck(
           new SimulatedCluster(scheduler, meters, settings, new ClusterCredential("secret")),
           upgrades);

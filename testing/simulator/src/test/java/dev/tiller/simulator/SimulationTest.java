@@ -51,6 +51,7 @@ class SimulationTest {
             "tiller.prepares.recovered",
             "tiller.prepares.dropped",
             "tiller.controller.moves",
+            "tiller.replication.demotions",
             "tiller.replication.replicas.discarded",
             "tiller.replication.stores.replaced",
             "tiller.replication.wal.batches.damaged",

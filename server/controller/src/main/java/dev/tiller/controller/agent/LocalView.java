@@ -61,6 +61,7 @@ final class LocalView {
   }
 
   void publishRouting() {
+    context.environment().replicas().setFeatureLevel(context.metadata().getFeatureLevel());
     Routing.Builder builder =
         Routing.newBuilder().setFeatureLevel(context.metadata().getFeatureLevel());
     for (BrokerRecord broker : context.metadata().getBrokers()) {

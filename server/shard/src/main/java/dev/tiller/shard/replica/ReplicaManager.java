@@ -90,6 +90,9 @@ public interface ReplicaManager {
    */
   void setExclusionIndexes(Map<Integer, Long> membershipIndexes);
 
+  /** Sets the cluster's feature level, from which voters may be demoted. */
+  void setFeatureLevel(int featureLevel);
+
   /** Returns the free space of the data volume above its reserve. */
   long getFreeDiskBytes();
 
