@@ -316,9 +316,9 @@ final class Replica {
     deferredAppends.onTick();
     rows.onTick();
     snapshotSenders.onTick();
-    boolean mayChangeMembership = session != null && !session.isSplitting();
-    membershipDriver.onTick(mayChangeMembership);
-    if (mayChangeMembership) {
+    membershipDriver.onTick(session != null && !session.isSplitting());
+    // A leader that does not serve, as during a stalled read, must still promote a returned voter.
+    if (session == null || !session.isSplitting()) {
       demotionDriver.updateDemotion();
     }
     advanceRepairs();

@@ -49,9 +49,10 @@ public record ReplicaStatus(
    *
    * @param index increases with each change of one shard's committed membership
    * @param committed false while the change can still be undone by an election
+   * @param hasDemotedVoter whether every quorum needs the two other voters
    */
   public record Members(
-      List<Integer> voterIds, List<Integer> learnerIds, long index, boolean committed) {}
+      List<Integer> voterIds, List<Integer> learnerIds, long index, boolean committed, boolean hasDemotedVoter) {}
 
   /** A voter that does not count towards an ordinary quorum. */
   public record AwaitedBroker(int brokerId, WaitReason reason) {}

@@ -81,6 +81,18 @@ public final class ReplicaInspector {
                                     replica.membership().voterIds())));
   }
 
+  /** Returns whether every broker answers, and leads no shard with a demoted voter. */
+  public boolean areAllVotersPromoted() {
+    return cluster.listBrokers().stream()
+        .map(this::findReplicas)
+        .allMatch(
+            replicas ->
+                replicas != null
+                    && replicas.stream()
+                        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+                        .noneMatch(replica -> replica.membership().hasDemotedVoter()));
+  }
+
   /** Returns whether a broker's metadata has every shard with the replicas that it has now. */
   public boolean hasCurrentRoutes(SimulatedBroker machine) {
     ClusterStatus status = cluster.awaitSuccess(() -> cluster.getAdmin().getClusterStatus(true));

@@ -35,6 +35,8 @@ public final class FaultInjector {
   /** How long after the last fault every shard must serve. */
   private static final int RECOVERY_TIMEOUT_MS = 20_000;
 
+  private static final int PROMOTION_TIMEOUT_MS = 3000;
+
   private static final double LASTING_FAULT_PROBABILITY = 0.25;
 
   private static final Set<Fault> DAMAGING_FAULTS =
@@ -117,6 +119,10 @@ public final class FaultInjector {
         new ReplicaInspector(cluster)::areAllVotersVerified,
         SimulatedCluster.PROGRESS_TIMEOUT_MS,
         () -> "a voter was not verified after the last fault");
+    scheduler.runUntil(
+        new ReplicaInspector(cluster)::areAllVotersPromoted,
+        PROMOTION_TIMEOUT_MS,
+        () -> "a voter was not promoted after the last fault");
     if (scheduler.drawChance(0.5)) {
       scheduler.addCount("fault.lasting-partition", 1);
       new LastingPartition(cluster, workload).injectFault();

@@ -47,7 +47,7 @@ class RecoveryLimitScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "A restarted replica counts only in a quorum of all three voters",
+      value = "Before the demotion, a restarted replica counts only in a quorum of all three voters",
       withExceptions = AssertionFailedError.class)
   void shardResumesWithOneBrokerDownAndAnotherRestarted() {
     Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
