@@ -91,6 +91,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [topics.md](topics.md) | Topics |
 | [transfer-grid.md](transfer-grid.md) | Forwarding transfers through a grid |
 | [values-in-the-log.md](values-in-the-log.md) | Leaving the bodies of waiting messages in the log |
+| [voter-demotion.md](voter-demotion.md) | Demoting a silent voter |
 | [wire-format.md](wire-format.md) | Wire format |
 | [worker-assignment.md](worker-assignment.md) | Worker assignment, and the frames of clients |
 | [write-ahead-log.md](write-ahead-log.md) | The shared write-ahead log |

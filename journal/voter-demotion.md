@@ -1,0 +1,60 @@
+# Demoting a silent voter
+
+## Problem
+
+With one of three brokers dead, a restart of a second stopped its shards until the first returned or an operator vouched. No rule can avoid that after
+the restart. If B and C committed an entry and B was rolled back, A and B have the same states as after a plain restart of B. So C must leave the quorum before.
+
+## Design
+
+The leader moves between three memberships, one committed entry at a time. C stays in `voters`, so the controller and the routes see no change.
+
+| Membership | Quorum |
+|---|---|
+| Full | Two verified voters, or all three |
+| Joint | One of Full that is also one of Pair |
+| Pair | A and B, verified or not |
+
+| Rejected rule | Failure |
+|---|---|
+| Demote in one entry | A appends Pair. B and C commit elsewhere. B is rolled back, and A and B overwrite that commit. |
+| Promote in one entry | B and C commit the promotion and more. B is rolled back, and forms a Pair with A. |
+| B and C are also a quorum in Pair | They commit, and B is rolled back, as above. |
+| An empty voter always counts in Pair | It may be a former member with a stale tombstone, beside a disk that was rolled back into an old Pair. This is reasoning: the model has no tombstones, and 6,000 seeds of the Raft simulation did not find it. |
+| An empty voter never counts in Pair | Replacing A's disk would stop the shard for good. It counts beside a verified voter, or when C is present too. |
+| Promote C once it has caught up | The shard would need both A and B throughout a snapshot. A and B can commit both entries alone. |
+| Promote a learner during a demotion | Not modelled. The leader returns to Full first. |
+
+## When to demote
+
+One choice is to demote only a process that is known to be dead, as by a refused connection. That costs nothing, since it returns unverified anyway.
+The other is to demote after silence, which also covers a host without power, but may hit a voter that is only cut off.
+
+The table has the time to save a message after the second fault, in the simulator with three brokers, over ten seeds. The first fault began 15 s earlier.
+The first choice was not built. Its column is this code with demotion on for the killed process and off for the other rows.
+
+| First fault, of C | Second fault, of the leader A | Only if known dead | After silence |
+|---|---|---|---|
+| Killed, for 45 s | Restart of 3 s | 3.1-3.5 s | 3.1-3.5 s |
+| Power loss, for 45 s | The same | 30.1-30.4 s | 3.2-3.5 s |
+| Cut off, for 45 s | The same | 30.1-30.2 s | 3.1-3.4 s |
+| Cut off, for 15 s | Cut off for 30 s, at the instant of C's return | 0.9-1.6 s | **30.0-30.4 s** |
+| The same | The same, 0.3 s later | 1.0-1.7 s | 1.0-1.5 s |
+| The same | The same, 1 s or 2 s later | 1.0-1.7 s | 1.0-1.6 s |
+
+Silence was chosen. It loses only if the second fault starts before C is promoted and outlasts C's absence, and it wins for every restart during a silent
+failure. It also needs no evidence from the links. The delay of 6 s restarts with each leader, and leaves room for one change of leader within 15 s.
+
+A voter that lacks only its link to the leader would be demoted for as long as that lasts, although it forms a quorum with the other follower. That follower
+therefore reports its pre-votes to the leader. A voter with an incomplete log sends none, and is still demoted.
+
+## A wrong guess
+
+At first only a serving leader took steps, as for other changes of members. In seed 7000170, a stalled read kept a leader from serving, so it did not
+promote a voter that had been answering for 2 s. The partition that followed stopped the shard.
+
+## Checks
+
+`testing/model/voter_demotion.pml`, `DemotionTest` and `DemotionScenarioTest`. `RaftSimulationTest` passed 60,000 seeds with demotions, in which 26,913 disks
+were rolled back, erased or duplicated during one. It and `DemotionTest` both fail for each of the first three rejected rules. Every third seed of the simulator demotes after 0.4 s.
+Its lasting faults require progress, so they now start once every voter is promoted, which must take under 3 s.
