@@ -7,5 +7,5 @@
 
 ## Test
 
-`DescriptorLimitTest` reads a store in a process with fewer descriptors than files. `RocksDbCheckpointStoreTest` checks the write buffer size in
-RocksDB's log of the reopening. No test fills a disk after a reopening.
+`DescriptorLimitTest` reads a store in a process with fewer descriptors than files. `ReopenedStoreTest` fills and frees a volume
+under a reopened store, which without the fix still refuses writes after a minute.

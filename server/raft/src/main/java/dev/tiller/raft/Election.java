@@ -263,7 +263,8 @@ final class Election {
       // Neither the demoted voter nor a vouch would complete a quorum.
       awaitedVoters.removeIf(
           voter ->
-              voter.replicaId() == demotion.getVoterId() || voter.reason() == WaitReason.UNVERIFIED);
+              voter.replicaId() == demotion.getVoterId()
+                  || voter.reason() == WaitReason.UNVERIFIED);
     }
     // Only voters send the pre-votes from which this is known.
     return quorum.isReached() || !local.isVoter() ? List.of() : List.copyOf(awaitedVoters);

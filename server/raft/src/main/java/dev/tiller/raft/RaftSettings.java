@@ -12,7 +12,11 @@ package dev.tiller.raft;
  * @param maxCachedBytes bytes of entries in memory above which flushed entries are evicted
  */
 public record RaftSettings(
-    int electionTicks, int demotionTicks, int maxAppendBytes, long maxInflightBytes, long maxCachedBytes) {
+    int electionTicks,
+    int demotionTicks,
+    int maxAppendBytes,
+    long maxInflightBytes,
+    long maxCachedBytes) {
   /** Leaves room for the election's tie-break interval and for one late heartbeat. */
   public static final int MIN_ELECTION_TICKS = 4;
 

@@ -231,13 +231,14 @@ final class RaftSimulation {
 
   private boolean hasConverged() {
     RaftNode leader = cluster.findLeader().orElseThrow().node;
-    return !leader.getMembership().hasDemotion() && Memberships.listMembers(leader.getMembership()).stream()
-        .allMatch(
-            id ->
-                isVerified(id)
-                    && cluster.getNode(id).getAppliedIndex() == leader.getLastIndex()
-                    && cluster.getNode(id).getMembership().equals(leader.getMembership())
-                    && cluster.getNode(id).getCachedBytes() == 0);
+    return !leader.getMembership().hasDemotion()
+        && Memberships.listMembers(leader.getMembership()).stream()
+            .allMatch(
+                id ->
+                    isVerified(id)
+                        && cluster.getNode(id).getAppliedIndex() == leader.getLastIndex()
+                        && cluster.getNode(id).getMembership().equals(leader.getMembership())
+                        && cluster.getNode(id).getCachedBytes() == 0);
   }
 
   private boolean isVerified(int id) {

@@ -55,7 +55,8 @@ class RaftSimulationTest {
     assertThat(runSeed(7, false, true)).isEqualTo(runSeed(7, false, true));
   }
 
-  private static Map<String, Long> runSeed(long seed, boolean replacesProcess, boolean demotesVoters) {
+  private static Map<String, Long> runSeed(
+      long seed, boolean replacesProcess, boolean demotesVoters) {
     try {
       return new RaftSimulation(seed, replacesProcess, demotesVoters).run();
     } catch (RuntimeException | AssertionError failure) {

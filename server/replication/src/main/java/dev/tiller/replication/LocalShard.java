@@ -329,7 +329,8 @@ final class LocalShard {
       case SNAPSHOT_REPLY -> receiver.snapshotSenders.onReply(senderId, message.getSnapshotReply());
       case COMMITTED_ENTRY -> receiver.onCommitReported(message.getCommittedEntry());
       case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
-      case PRESENCE_REPORT -> receiver.node.recordPresence(message.getPresenceReport().getVoterId());
+      case PRESENCE_REPORT ->
+          receiver.node.recordPresence(message.getPresenceReport().getVoterId());
       case DAMAGE_REPORT -> receiver.onDamageReported(senderId);
       case ROW_REQUEST -> receiver.repair.onRowRequest(senderId, message.getRowRequest());
       case ROW_REPLY -> receiver.repair.onRowReply(senderId, message.getRowReply());

@@ -107,7 +107,9 @@ final class Replica {
             electionTicks,
             onIntact -> rows.verifyStoredRows(onIntact, this::onUnreadableRows));
     membershipDriver = new MembershipDriver(node, loop.getBrokerId(), followerRepairs::isDamaged);
-    demotionDriver = new DemotionDriver(node, () -> host.featureLevel, host.metrics.demotions, shard::sendMessage);
+    demotionDriver =
+        new DemotionDriver(
+            node, () -> host.featureLevel, host.metrics.demotions, shard::sendMessage);
     RowExchange rowExchange =
         new RowExchange(
             node, rows, host.storage, loop.eventLoop, host.settings.snapshots().chunkBytes());

@@ -63,7 +63,8 @@ public final class SettingRanges {
       case "queue.sizes.page-rows", "control.metadata-page-size" -> new Range(1, 65_536);
       case "control.planner.shards-per-broker" ->
           new Range(1, PlannerSettings.MAX_SHARDS_PER_BROKER);
-      case "replication.raft.demotion-ticks" -> new Range(RaftSettings.MIN_ELECTION_TICKS, 1_000_000);
+      case "replication.raft.demotion-ticks" ->
+          new Range(RaftSettings.MIN_ELECTION_TICKS, 1_000_000);
       case "replication.raft.election-ticks" -> new Range(RaftSettings.MIN_ELECTION_TICKS, 1000);
       case "queue.sizes.page-bytes",
           "queue.sizes.max-run-bytes",

@@ -52,7 +52,11 @@ public record ReplicaStatus(
    * @param hasDemotedVoter whether every quorum needs the two other voters
    */
   public record Members(
-      List<Integer> voterIds, List<Integer> learnerIds, long index, boolean committed, boolean hasDemotedVoter) {}
+      List<Integer> voterIds,
+      List<Integer> learnerIds,
+      long index,
+      boolean committed,
+      boolean hasDemotedVoter) {}
 
   /** A voter that does not count towards an ordinary quorum. */
   public record AwaitedBroker(int brokerId, WaitReason reason) {}

@@ -386,8 +386,6 @@ class RocksDbCheckpointStoreTest {
               return store.isDamaged();
             });
 
-    assertThat(Files.readString(directory.resolve("LOG")))
-        .contains("Options.write_buffer_size: " + (2 << 20) + "\n");
     assertThatThrownBy(() -> scanAll(snapshot)).isInstanceOf(SnapshotExpiredException.class);
     store.flush();
     store.close();

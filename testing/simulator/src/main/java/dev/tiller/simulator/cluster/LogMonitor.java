@@ -136,7 +136,8 @@ public final class LogMonitor {
         log.lastTerm = entry.term();
         log.lastIndex = entry.index();
         if (isBeforeUpgrade && entry.hasMembership() && entry.membership().hasDemotion()) {
-          scheduler.reportViolation("shard %d demotes a voter before the upgrade".formatted(shardId));
+          scheduler.reportViolation(
+              "shard %d demotes a voter before the upgrade".formatted(shardId));
         }
         if (entry.kind() == Entry.Kind.PAYLOAD && shardId != RouteKeys.CONTROLLER_SHARD_ID) {
           checkEntrySize(shardId, entry);

@@ -47,7 +47,8 @@ class RecoveryLimitScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "Before the demotion, a restarted replica counts only in a quorum of all three voters",
+      value =
+          "Before the demotion, a restarted replica counts only in a quorum of all three voters",
       withExceptions = AssertionFailedError.class)
   void shardResumesWithOneBrokerDownAndAnotherRestarted() {
     Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
