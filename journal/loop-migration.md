@@ -27,3 +27,6 @@ A checkpoint must see every shard once. The first prototype checkpointed a shard
 
 Migrations cannot balance three shards over four loops. The controller therefore divides the load by the loops that the brokers report: into two shards per loop in a
 cluster of up to 8 brokers, and one per loop beyond, where more shards would add to each worker's connections. The initial three shards per broker stay.
+
+At first that applied to any load. Six simulated brokers at 35% of their capacity then split 18 shards at once, which stalled them for 600 ms and balanced nothing that needed it.
+Shards beyond the initial ones now need 4,000 sends/s each.

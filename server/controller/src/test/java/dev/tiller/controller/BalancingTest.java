@@ -8,6 +8,7 @@ import dev.tiller.protocol.wire.QueueChanges;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BalancingTest {
@@ -127,6 +128,22 @@ class BalancingTest {
     assertThat(cluster.executeRequest(request).getQueue().getShardCount()).isEqualTo(18);
     cluster.addQueueLoad(queueId, 120_000, 1200);
     assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.05);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 9", "60000, 15", "300000, 24"})
+  void dividesOnlyAHighExpectedRateByTheLoopCount(int sendsPerS, int expectedShardCount) {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    cluster.brokers.forEach(broker -> broker.machine.loopCount = 4);
+    cluster.loop.advanceMs(5000);
+    ControllerRequest.Builder request =
+        FakeCluster.createPutRequest(
+            "wide", QueueChanges.newBuilder().setExpectedSendsPerS(sendsPerS));
+    cluster.executeRequest(request);
+    cluster.loop.advanceMs(30_000);
+
+    assertThat(cluster.executeRequest(request).getQueue().getShardCount())
+        .isEqualTo(expectedShardCount);
   }
 
   @Test

@@ -289,7 +289,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public int getLoopIndex(int shardId) {
-    return shardId % FakeMachine.LOOP_COUNT;
+    return shardId % machine.loopCount;
   }
 
   @Override

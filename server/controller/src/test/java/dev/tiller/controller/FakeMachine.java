@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /** Derives a broker's utilization and queueing delay from its load, with measurement noise. */
 final class FakeMachine {
-  static final int LOOP_COUNT = 3;
+  private static final int MAX_LOOP_COUNT = 4;
 
   private static final double IDLE_DELAY_MS = 0.4;
   private static final double BACKLOG_UTILIZATION = 0.9;
@@ -26,10 +26,11 @@ final class FakeMachine {
   /** A loop that is saturated whatever the load, or -1. */
   int saturatedLoopIndex = -1;
 
+  int loopCount = 3;
   long writeWaitMs = 60;
   double utilization;
-  private final double[] busyMs = new double[LOOP_COUNT];
-  private final double[] lagMs = new double[LOOP_COUNT];
+  private final double[] busyMs = new double[MAX_LOOP_COUNT];
+  private final double[] lagMs = new double[MAX_LOOP_COUNT];
   private long elapsedMs;
 
   List<LoopTimes> advanceLoopTimes(long nowMs, double operationsPerS, RandomGenerator random) {
@@ -41,7 +42,7 @@ final class FakeMachine {
                 MAX_UTILIZATION,
                 utilization * random.nextDouble(1 - noiseFraction, 1 + noiseFraction));
     List<LoopTimes> totals = new ArrayList<>();
-    for (int index = 0; index < LOOP_COUNT; index++) {
+    for (int index = 0; index < loopCount; index++) {
       double sample = index == saturatedLoopIndex ? MAX_UTILIZATION : noisyUtilization;
       double delayMs = pauseDelayMs + IDLE_DELAY_MS / (1 - sample);
       busyMs[index] += sample * (nowMs - elapsedMs);

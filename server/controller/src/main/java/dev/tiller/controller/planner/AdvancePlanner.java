@@ -3,6 +3,7 @@ package dev.tiller.controller.planner;
 import dev.tiller.controller.PlannerSettings;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -44,10 +45,15 @@ final class AdvancePlanner {
 
   /** Divides shards into parts that each have an equal share of all expected rates. */
   void planSplits() {
-    int busyShardCount = BusyShardCount.computeCount(projection.getEligibleBrokers(), settings);
+    Collection<ProjectedBroker> brokers = projection.getEligibleBrokers();
+    double totalRate = rates.getTotalRate();
     double partRate =
-        Math.max(settings.expectedSendsPerShard(), rates.getTotalRate() / busyShardCount);
-    int spareShardCount = MAX_SHARD_COUNT_FACTOR * busyShardCount - projection.getMaxShardCount();
+        Math.max(
+            settings.expectedSendsPerShard(),
+            totalRate / BusyShardCount.computeCountForRate(brokers, settings, totalRate));
+    int spareShardCount =
+        MAX_SHARD_COUNT_FACTOR * BusyShardCount.computeMaxCount(brokers, settings)
+            - projection.getMaxShardCount();
     for (ProjectedShard shard : projection.getShards()) {
       long neededCount = Math.round(shard.expectedSendsPerS / partRate + PART_COUNT_BIAS);
       int partCount =

@@ -1,5 +1,7 @@
 package dev.tiller.controller.planner;
 
+import static com.google.common.primitives.Doubles.constrainToRange;
+
 import dev.tiller.controller.PlannerSettings;
 import java.util.Collection;
 
@@ -11,9 +13,24 @@ final class BusyShardCount {
   /** With fewer loops, a broker's initial shards can already occupy them all. */
   private static final int MIN_FINE_SPLIT_LOOPS = 4;
 
+  /**
+   * Beyond the initial shards, none gets less than this multiple of {@link
+   * PlannerSettings#expectedSendsPerShard}, which is about a sixth of what a loop can serve.
+   */
+  private static final int MIN_FINE_RATE_FACTOR = 4;
+
   private BusyShardCount() {}
 
-  static int computeCount(Collection<ProjectedBroker> brokers, PlannerSettings settings) {
+  /** Returns the count for a load of {@code sendsPerS} in all, at most {@link #computeMaxCount}. */
+  static double computeCountForRate(
+      Collection<ProjectedBroker> brokers, PlannerSettings settings, double sendsPerS) {
+    return constrainToRange(
+        sendsPerS / MIN_FINE_RATE_FACTOR / settings.expectedSendsPerShard(),
+        brokers.size() * settings.shardsPerBroker(),
+        computeMaxCount(brokers, settings));
+  }
+
+  static int computeMaxCount(Collection<ProjectedBroker> brokers, PlannerSettings settings) {
     return brokers.stream()
         .mapToInt(
             broker ->

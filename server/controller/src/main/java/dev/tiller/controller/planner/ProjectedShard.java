@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard as it will be after its action in progress or planned. */
 final class ProjectedShard {
   /** A message is stored once and committed once. */
-  private static final int OPERATIONS_PER_SEND = 2;
+  static final int OPERATIONS_PER_SEND = 2;
 
   private static final double MAX_AWAITING_LOAD_FRACTION = 0.25;
   private static final long MAX_AWAITING_BYTES = 16L << 20;

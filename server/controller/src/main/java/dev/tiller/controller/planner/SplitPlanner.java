@@ -37,7 +37,7 @@ final class SplitPlanner {
   SplitPlanner(Projection projection) {
     this.projection = projection;
     settings = projection.getSettings();
-    busyShardCount = BusyShardCount.computeCount(projection.getEligibleBrokers(), settings);
+    busyShardCount = BusyShardCount.computeMaxCount(projection.getEligibleBrokers(), settings);
     maxLoad = computeMaxLoad(ShardView::operationsPerS);
     maxOfferedLoad = Math.max(maxLoad, computeMaxLoad(ShardView::offeredOperationsPerS));
   }
@@ -134,8 +134,12 @@ final class SplitPlanner {
   private double computeMaxLoad(ToDoubleFunction<ShardView> loadFunction) {
     double totalLoad =
         projection.getShards().stream().map(shard -> shard.view).mapToDouble(loadFunction).sum();
-    return Math.max(
-        settings.minSplitOperationsPerS(), MAX_SHARE_FACTOR * totalLoad / busyShardCount);
+    double shardCount =
+        BusyShardCount.computeCountForRate(
+            projection.getEligibleBrokers(),
+            settings,
+            totalLoad / ProjectedShard.OPERATIONS_PER_SEND);
+    return Math.max(settings.minSplitOperationsPerS(), MAX_SHARE_FACTOR * totalLoad / shardCount);
   }
 
   private int getSpareShardCount() {
