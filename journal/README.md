@@ -51,6 +51,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [lost-grants.md](lost-grants.md) | Revoking grants that a worker never received |
 | [main-job-results.md](main-job-results.md) | The main job against the baseline |
 | [memory-measurement.md](memory-measurement.md) | Measuring memory growth |
+| [merges.md](merges.md) | Merging empty shards, and trimming watermarks |
 | [metadata-barrier.md](metadata-barrier.md) | Stale metadata and fencing tokens |
 | [metadata-distribution.md](metadata-distribution.md) | Distributing metadata |
 | [one-write-commit.md](one-write-commit.md) | A commit with one write of the body |

@@ -9,6 +9,7 @@ import dev.tiller.broker.security.BuiltInPrincipal;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.wire.Failure;
@@ -89,6 +90,9 @@ record HelloHandler(
   private void serveRequests(AcceptedConnection connection, Hello hello, Principal principal) {
     if (!principal.isBroker() && !connection.admitClient(hello.getRelayTargetId() != 0)) {
       return;
+    }
+    if (!principal.isBroker()) {
+      connection.registerIfOlder(FeatureLevel.V4, agent.getOutdatedClients()::addConnection);
     }
     int maxFrameBytes =
         principal.isBroker() ? Connection.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES;

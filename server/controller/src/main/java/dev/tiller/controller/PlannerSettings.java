@@ -13,6 +13,8 @@ package dev.tiller.controller;
  * @param expectedSendsPerShard the least expected rate for which a shard is created in advance
  * @param maxMovesPerBroker the most replicas that one broker sends or receives at a time
  * @param maxPeerCount balancing moves no replica to a broker that would have more replication peers
+ * @param mergeDelayMs a shard that is empty for this long is merged; also the interval of that
+ *     check
  */
 public record PlannerSettings(
     int shardsPerBroker,
@@ -22,10 +24,11 @@ public record PlannerSettings(
     long maxShardBytes,
     int expectedSendsPerShard,
     int maxMovesPerBroker,
-    int maxPeerCount) {
+    int maxPeerCount,
+    int mergeDelayMs) {
   /** The production settings. */
   public static final PlannerSettings DEFAULT =
-      new PlannerSettings(3, 30_000, 2000, 500, 4L << 30, 1000, 2, 12);
+      new PlannerSettings(3, 30_000, 2000, 500, 4L << 30, 1000, 2, 12, 30_000);
 
   /** No shard is split once the cluster has this many. */
   public static final int MAX_SHARD_COUNT = 65_536;
@@ -44,6 +47,7 @@ public record PlannerSettings(
               .formatted(shardsPerBroker, MAX_SHARDS_PER_BROKER));
     }
     requireAtLeast("repairDelayMs", repairDelayMs, 0);
+    requireAtLeast("mergeDelayMs", mergeDelayMs, 1);
     requireAtLeast("loadWindowMs", loadWindowMs, 2);
     requireAtLeast("minSplitOperationsPerS", minSplitOperationsPerS, 1);
     requireAtLeast("maxShardBytes", maxShardBytes, 1);

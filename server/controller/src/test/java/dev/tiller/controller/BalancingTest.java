@@ -157,13 +157,16 @@ class BalancingTest {
       cluster.loop.advanceMs(5000);
       cluster.executeRequest(FakeCluster.createDeleteRequest("wide", queueId));
     }
-    int shardCount = cluster.shards.size();
-    assertThat(shardCount).isLessThanOrEqualTo(3 * 24);
+    assertThat(cluster.shards.values())
+        .filteredOn(shard -> !shard.isRetired)
+        .hasSizeLessThanOrEqualTo(3 * 24);
 
     cluster.addQueueLoad(cluster.createQueue("busy"), 120_000, 1200);
     cluster.loop.advanceMs(120_000);
 
-    assertThat(cluster.shards).hasSizeGreaterThan(shardCount);
+    assertThat(cluster.shards.values())
+        .filteredOn(shard -> shard.operationsPerS > 0)
+        .hasSizeGreaterThan(2);
     assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.2);
   }
 

@@ -16,8 +16,6 @@ import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Requests that the control plane cannot serve at once, or not as it should. */
 class ControlLimitTest {
@@ -94,9 +92,6 @@ class ControlLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Shards never merge, so those of deleted queues count towards the limit",
-      withExceptions = AssertionFailedError.class)
   void queueIsSplitForItsExpectedRateAfterOthersWereDeleted() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     int firstShardCount = createAndDeleteWideQueue(cluster);

@@ -216,7 +216,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         shard.awaitedBrokers,
         leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
         shard.waitingSendCount,
-        shard.storedBytes);
+        shard.storedBytes,
+        shard.rangeVersion);
   }
 
   @Override
@@ -262,7 +263,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
       int shardId, long membershipIndex, Map<Integer, Long> memberStartKeys) {
     FakeShard shard = replicas.remove(shardId);
     if (shard != null) {
-      assertThat(shard.voterIds).doesNotContain(brokerId);
+      assertThat(shard.isRetired || !shard.voterIds.contains(brokerId)).isTrue();
       shard.holderIds.remove(brokerId);
     }
     return CompletableFuture.completedFuture(true);

@@ -38,6 +38,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -72,6 +74,7 @@ final class FakeCluster {
   /** Returns true for a call between brokers that it takes over. */
   Predicate<Call> interceptor = call -> false;
 
+  Consumer<Request.Builder> onShardRequest = request -> {};
   InMemoryRowStore controllerStore;
   long frameCount;
   long frameBytes;
@@ -324,12 +327,12 @@ final class FakeCluster {
   }
 
   private void callShard(long routeKey, Request.Builder request, ResponseHandler handler) {
+    onShardRequest.accept(request);
     handler.onResponse(
         shards.values().stream()
             .filter(shard -> shard.range.contains(routeKey) && shard.leaderId != 0)
-            .findFirst()
-            .map(shard -> shard.logCatalogVersion(request.getLogCatalogVersion()))
-            .map(Response.newBuilder()::setCatalogVersionLogged)
+            .max(Comparator.comparingLong(shard -> shard.rangeVersion))
+            .map(shard -> shard.handleRequest(request.build()))
             .orElse(Failures.createResponse(FailureCode.NOT_LEADER, "the shard has no leader"))
             .build());
   }
@@ -375,6 +378,7 @@ final class FakeCluster {
     assertThat(shards.put(childShardId, child)).isNull();
     parent.range = new KeyRange(range.start(), splitKey);
     child.storedBytes = parent.storedBytes;
+    child.rangeVersion = parent.rangeVersion;
     parent.voterIds.forEach(id -> getBroker(id).addReplica(child));
     setLeader(child, parent.leaderId);
     updateLoad(parent);

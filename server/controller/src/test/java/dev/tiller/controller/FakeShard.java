@@ -1,8 +1,13 @@
 package dev.tiller.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import dev.tiller.protocol.wire.CatalogVersionLogged;
-import dev.tiller.protocol.wire.LogCatalogVersion;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
@@ -25,6 +30,9 @@ final class FakeShard {
   long membershipIndex = 1;
   long term;
   long cutNumber;
+  long rangeVersion;
+  boolean isRetired;
+  boolean isEmpty = true;
   int leaderId;
   double operationsPerS;
 
@@ -57,8 +65,25 @@ final class FakeShard {
     return (long) operationCount;
   }
 
-  CatalogVersionLogged.Builder logCatalogVersion(LogCatalogVersion request) {
-    cutNumber = Math.max(cutNumber, request.getCutNumber());
-    return CatalogVersionLogged.newBuilder().setEndKey(range.end());
+  /** Answers a request of the controller. */
+  Response.Builder handleRequest(Request request) {
+    Response.Builder response = Response.newBuilder();
+    TransferRequest transfer = request.getTransfer();
+    if (transfer.hasRetireShard()) {
+      if (isEmpty && transfer.getRetireShard().getEndKey() == range.end()) {
+        isRetired |= transfer.getRetireShard().getRangeVersion() != 0;
+        response.getTransferBuilder().setFinalRow(ByteString.EMPTY);
+      }
+    } else if (isRetired) {
+      return Failures.createResponse(FailureCode.WRONG_SHARD, "the shard is retired");
+    } else if (!transfer.hasAbsorbShards()) {
+      cutNumber = Math.max(cutNumber, request.getLogCatalogVersion().getCutNumber());
+      response.getCatalogVersionLoggedBuilder().setEndKey(range.end());
+    } else if (transfer.getAbsorbShards().getRangeVersion() > rangeVersion) {
+      assertThat(transfer.getAbsorbShards().getOldEndKey()).isEqualTo(range.end());
+      rangeVersion = transfer.getAbsorbShards().getRangeVersion();
+      range = new KeyRange(range.start(), transfer.getAbsorbShards().getNewEndKey());
+    }
+    return response;
   }
 }

@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Incident;
 import dev.tiller.protocol.wire.Wait;
+import dev.tiller.queue.merge.RetiredShard;
 import dev.tiller.queue.ordering.LoadSampler;
 import dev.tiller.queue.producer.ProducerBacklog;
 import dev.tiller.queue.producer.SendScheduler;
@@ -59,6 +60,9 @@ public final class QueueService implements ShardService {
   /** Replaces {@link #shard} if the shard row has evidence of a rollback. */
   private @Nullable RolledBackShard rolledBackShard;
 
+  /** Replaces {@link #shard} if the shard has stopped for a merge. */
+  private @Nullable RetiredShard retiredShard;
+
   private boolean recovered;
   private boolean splitting;
 
@@ -73,7 +77,8 @@ public final class QueueService implements ShardService {
             runtime,
             (call, throttled, onReleased) ->
                 requireNonNull(shard).handleSend(call, throttled, onReleased));
-    runtime.waits.addCondition(Wait.Stage.RECOVERY, () -> !recovered && !isRolledBack());
+    runtime.waits.addCondition(
+        Wait.Stage.RECOVERY, () -> !recovered && !isRolledBack() && retiredShard == null);
     runtime.waits.addCondition(Wait.Stage.SPLIT, () -> splitting);
     context.store().get(ShardMetadata.getRowKey(context.range().start()), this::onShardRowRead);
   }
@@ -82,6 +87,8 @@ public final class QueueService implements ShardService {
   public void onCall(Call call) {
     if (rolledBackShard != null) {
       rolledBackShard.handleCall(call);
+    } else if (retiredShard != null) {
+      retiredShard.handleCall(call);
     } else if (call.getBody() instanceof SendView send) {
       producerBacklog.recordSend(send);
       sendScheduler.onSend(call);
@@ -98,7 +105,7 @@ public final class QueueService implements ShardService {
   public void beforeSeal() {
     if (rolledBackShard != null) {
       rolledBackShard.beforeSeal();
-    } else {
+    } else if (retiredShard == null) {
       requireNonNull(shard).beforeSeal();
     }
   }
@@ -201,6 +208,12 @@ public final class QueueService implements ShardService {
 
   private void onShardRowRead(@Nullable ByteString value) {
     ShardMetadata metadata = new ShardMetadata(runtime, value);
+    if (metadata.getRow().getRetiredVersion() != 0) {
+      retiredShard = new RetiredShard(runtime.shardId, metadata.getRow().build());
+      sendScheduler.failWaitingSends(runtime.createWrongShard());
+      drainWaitingCalls(retiredShard::handleCall);
+      return;
+    }
     Failure rollbackFailure = metadata.getIssuers().findRollbackFailure();
     if (rollbackFailure != null) {
       rolledBackShard = new RolledBackShard(runtime, metadata, rollbackFailure);

@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import dev.tiller.shard.mutation.Merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -42,6 +43,8 @@ import dev.tiller.queue.lease.IsolationLocks;
 import dev.tiller.queue.lease.LeaseHandler;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.lease.StateReader;
+import dev.tiller.queue.merge.ShardAbsorber;
+import dev.tiller.queue.merge.ShardRetirer;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyListener;
@@ -52,6 +55,7 @@ import dev.tiller.queue.ordering.LoadSampler;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.TailAdmitter;
 import dev.tiller.queue.ordering.TailTrimmer;
+import dev.tiller.queue.outbox.EpochGenerations;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.TransferSources;
@@ -98,6 +102,8 @@ final class QueueShard implements KeyListener {
   private final Subscriptions subscriptions;
   private final CoalescingTimer tickTimer;
   private final CatalogBarrier catalogBarrier;
+  private final ShardRetirer retirer;
+  private final ShardAbsorber absorber;
   private final List<ShardComponent> components = new ArrayList<>();
   private final RequestHandlers handlers;
 
@@ -109,6 +115,8 @@ final class QueueShard implements KeyListener {
     this.runtime = runtime;
     this.metadata = metadata;
     catalogBarrier = new CatalogBarrier(runtime, metadata);
+    retirer = new ShardRetirer(runtime, metadata);
+    absorber = new ShardAbsorber(runtime, metadata);
     keys = new KeyTable(runtime, metadata, this);
     KeyStates states = new KeyStates(runtime, keys);
     editor = new KeyEditor(runtime, metadata, keys, states, loadSampler);
@@ -116,7 +124,7 @@ final class QueueShard implements KeyListener {
     tailAdmitter = new TailAdmitter(runtime, metadata, keys, states, editor.getTails(), this);
     tailTrimmer = new TailTrimmer(runtime, keys, editor.getTails());
     outbox = new Outbox(runtime, metadata);
-    sources = new TransferSources(runtime);
+    sources = new TransferSources(runtime, metadata);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
     QuotaTracker quotas = new QuotaTracker(runtime, keys.getQueues());
     growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds, quotas);
@@ -211,7 +219,10 @@ final class QueueShard implements KeyListener {
     handlers.addHandler(BodyCase.SUBSCRIBE, subscriptions::onSubscribe);
     handlers.addHandler(BodyCase.OPEN_SESSION, producers.sessionHandler::onOpenSession);
     handlers.addHandler(BodyCase.CLOSE_SESSION, producers.sessionHandler::onCloseSession);
-    handlers.addHandler(BodyCase.LOG_CATALOG_VERSION, catalogBarrier::onLogCatalogVersion);
+    EpochGenerations generations = new EpochGenerations(runtime.store, outbox, sources);
+    handlers.addHandler(
+        BodyCase.LOG_CATALOG_VERSION,
+        call -> catalogBarrier.onLogCatalogVersion(call, generations::applyGenerations));
     handlers.addHandler(BodyCase.READ_STATE, new StateReader(runtime, outbox)::onReadState);
     components.forEach(component -> component.registerHandlers(handlers));
   }
@@ -269,6 +280,8 @@ final class QueueShard implements KeyListener {
     components.forEach(ShardComponent::beforeSeal);
     keys.writeDirtyRows();
     outbox.beforeSeal();
+    retirer.beforeSeal();
+    absorber.beforeSeal();
     metadata.writeRow();
     editor.publishMetrics();
     leases.publishMetrics();
@@ -374,6 +387,10 @@ final class QueueShard implements KeyListener {
       isolationLocks.onAcquireLock(call, request.getAcquireIsolationLock());
     } else if (request.hasCheckIsolationClaim()) {
       isolationLocks.onCheckClaim(call, request.getCheckIsolationClaim());
+    } else if (request.hasRetireShard()) {
+      retirer.onRetireShard(call);
+    } else if (request.hasAbsorbShards()) {
+      absorber.onAbsorbShards(call);
     } else {
       transferReceiver.onTransfer(call);
     }

@@ -25,8 +25,9 @@ final class RolledBackShard {
   }
 
   void handleCall(Call call) {
-    if (call.getRequest().hasLogCatalogVersion()) {
-      catalogBarrier.onLogCatalogVersion(call);
+    if (call.getRequest().hasLogCatalogVersion()
+        && call.getRequest().getLogCatalogVersion().getNewGeneration() == 0) {
+      catalogBarrier.onLogCatalogVersion(call, (unused, answer) -> answer.run());
     } else {
       call.fail(failure);
     }

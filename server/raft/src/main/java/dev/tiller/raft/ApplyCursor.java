@@ -2,6 +2,7 @@ package dev.tiller.raft;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Yields the committed entries in order, reading back those that are not in memory. */
@@ -24,17 +25,19 @@ final class ApplyCursor {
     return appliedIndex;
   }
 
-  @Nullable Entry pollEntry() {
+  @Nullable Entry pollEntry(Predicate<Entry> canApply) {
     if (appliedIndex == log.getCommitIndex()) {
       return null;
     }
-    if (!readBuffer.isEmpty()) {
+    if (!readBuffer.isEmpty() || log.isCached(appliedIndex + 1)) {
+      Entry entry =
+          readBuffer.isEmpty() ? log.getCachedEntry(appliedIndex + 1) : readBuffer.getFirst();
+      if (!canApply.test(entry)) {
+        return null;
+      }
+      readBuffer.poll();
       appliedIndex++;
-      return readBuffer.remove();
-    }
-    if (log.isCached(appliedIndex + 1)) {
-      appliedIndex++;
-      return log.getCachedEntry(appliedIndex);
+      return entry;
     }
     if (readState == ReadState.IDLE) {
       readState = ReadState.PENDING;

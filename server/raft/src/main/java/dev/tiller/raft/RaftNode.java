@@ -8,6 +8,7 @@ import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftMessage.VoteResponse;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -215,7 +216,12 @@ public final class RaftNode {
    * release its payload.
    */
   public @Nullable Entry pollCommittedEntry() {
-    Entry entry = applyCursor.pollEntry();
+    return pollCommittedEntry(entry -> true);
+  }
+
+  /** Like {@link #pollCommittedEntry()}, but leaves an entry that {@code canApply} refuses. */
+  public @Nullable Entry pollCommittedEntry(Predicate<Entry> canApply) {
+    Entry entry = applyCursor.pollEntry(canApply);
     if (entry != null) {
       entry.payload().retain();
       evictEntries();

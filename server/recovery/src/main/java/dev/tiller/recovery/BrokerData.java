@@ -2,8 +2,10 @@ package dev.tiller.recovery;
 
 import dev.tiller.controller.wire.SavedMembership;
 import dev.tiller.replication.recovery.StoppedReplica;
+import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.Split;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one broker has left on its disk. {@code toString} says where that is. */
 interface BrokerData {
@@ -12,7 +14,7 @@ interface BrokerData {
    *
    * @param splits those after its checkpoint; {@code rows} include the rows of their children
    */
-  record Content(List<Split> splits, RowScanner rows) {}
+  record Content(List<Split> splits, @Nullable Merge lastMerge, RowScanner rows) {}
 
   /** Returns the broker's ID and metadata cache, or the default instance if it never joined. */
   SavedMembership readMembership();

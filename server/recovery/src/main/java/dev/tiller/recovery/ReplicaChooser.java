@@ -6,6 +6,9 @@ import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.rows.WatermarkRow;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.raft.Barriers;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.SnapshotMetadata;
@@ -24,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the route keys at every start key that any directory knows, and takes each part from the
- * newest usable replica that has it, uncommitted entries included. Ranges never merge, because
- * watermarks and holds name a source by its start key.
+ * newest usable replica that has it, uncommitted entries included. It merges no ranges itself,
+ * because watermarks and holds name a source by its start key.
  */
 final class ReplicaChooser {
   private static final Comparator<SurvivingReplica> BY_PREFERENCE =
@@ -40,7 +43,16 @@ final class ReplicaChooser {
 
   static ShardLayout planShards(Survey survey, ShardPlan controller, ClusterMetadata metadata) {
     NavigableSet<Long> startKeys = new TreeSet<>(survey.startKeys);
-    metadata.getShards().forEach(shard -> startKeys.add(shard.getRoute().getStartKey()));
+    metadata.getShards().stream()
+        .map(ShardRecord::getRoute)
+        .filter(route -> !survey.isSuperseded(route.getStartKey(), route.getRangeVersion()))
+        .forEach(route -> startKeys.add(route.getStartKey()));
+    survey.watermarks.forEach(
+        (sourceKey, watermark) -> {
+          if (!startKeys.contains(sourceKey) && !isRetiredSource(survey, sourceKey, watermark)) {
+            startKeys.add(sourceKey);
+          }
+        });
     startKeys.addAll(List.of(0L, RouteKeys.END_KEY));
     ShardLayout layout = new ShardLayout();
     layout.addShard(controller);
@@ -62,6 +74,18 @@ final class ReplicaChooser {
       }
     }
     return layout;
+  }
+
+  /** The child of a lost split would have continued above its parent's positions and epoch. */
+  private static boolean isRetiredSource(Survey survey, long sourceKey, WatermarkRow watermark) {
+    SurvivingReplica owner = chooseReplica(listReplicasAt(survey, sourceKey));
+    ShardRow row =
+        owner == null ? null : owner.shardRowsByStartKey.get(owner.findOwnRange(sourceKey).start());
+    return row != null
+        && ShardMetadata.mayBeAbsorbed(row, sourceKey)
+        && Math.max(watermark.getPosition() + 1, watermark.getCompletedBelow())
+            <= row.getNextOutboxPosition()
+        && watermark.getMinEpoch() <= row.getEpoch();
   }
 
   private static ShardPlan planShard(Survey survey, KeyRange range) {
@@ -88,9 +112,7 @@ final class ReplicaChooser {
   }
 
   private static List<SurvivingReplica> listReplicasAt(Survey survey, long routeKey) {
-    return survey.replicas.stream()
-        .filter(replica -> replica.log.range().contains(routeKey))
-        .toList();
+    return survey.replicas.stream().filter(replica -> replica.range.contains(routeKey)).toList();
   }
 
   private static @Nullable SurvivingReplica chooseReplica(List<SurvivingReplica> replicas) {
@@ -137,6 +159,10 @@ final class ReplicaChooser {
       return "lacks entries that it knows to be committed";
     } else if (!shard.getSourceRange().equals(shard.range)) {
       return "lacks a split";
+    } else if (!shard.isController()
+        && metadata.getShardAt(shard.range.start()).getRoute().getRangeVersion()
+            > source.rangeVersion) {
+      return "lacks a merge";
     } else if (record != null && record.getMembershipIndex() > last.getIndex()) {
       return "lacks a move";
     } else if (!shard.getRow().getRollbackEvidence().isEmpty()) {

@@ -67,7 +67,7 @@ final class StoppedDirectory implements BrokerData, AutoCloseable {
   @Override
   public Content readContent(int shardId) {
     StoppedRows rows = openBroker().readRows(shardId);
-    return new Content(rows.getSplits(), rows::scanTable);
+    return new Content(rows.getSplits(), rows.getLastMerge(), rows::scanTable);
   }
 
   @Override

@@ -1,37 +1,54 @@
 package dev.tiller.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.SavedMembership;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.replication.recovery.StoppedReplica;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
+import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.Split;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of one pass over all directories. Its size depends only on shards and metadata. */
 final class Survey {
   final List<SurvivingReplica> replicas = new ArrayList<>();
 
-  /** The route keys at which some directory shows that a shard starts. */
+  /** By the start key of each source: the highest positions and epoch of any watermark. */
+  final NavigableMap<Long, WatermarkRow> watermarks = new TreeMap<>();
+
+  /** The route keys at which some replica shows that a shard starts. */
   final NavigableSet<Long> startKeys = new TreeSet<>();
 
   final Set<Integer> brokerIds = new HashSet<>();
 
+  private final RangeMap<Long, Long> rangeVersions = TreeRangeMap.create();
   private ClusterMetadata newestCache = new ClusterMetadata();
   private @Nullable BrokerData firstMember;
 
@@ -44,10 +61,38 @@ final class Survey {
     if (replicas.isEmpty()) {
       throw new IllegalArgumentException("no replica is in " + brokers);
     }
+    removeRetiredReplicas();
+    for (SurvivingReplica replica : replicas) {
+      LongStream.of(replica.range.start(), replica.range.end())
+          .filter(key -> !isSuperseded(key, replica.rangeVersion))
+          .forEach(startKeys::add);
+    }
   }
 
   ClusterMetadata getNewestCache() {
     return newestCache;
+  }
+
+  /** Returns whether a replica shows a merge over {@code routeKey} after {@code rangeVersion}. */
+  boolean isSuperseded(long routeKey, long rangeVersion) {
+    return requireNonNullElse(rangeVersions.get(routeKey), 0L) > rangeVersion;
+  }
+
+  private void removeRetiredReplicas() {
+    Map<Integer, Long> versionsByShard = new HashMap<>();
+    replicas.stream()
+        .sorted(Comparator.comparingLong(replica -> replica.rangeVersion))
+        .forEachOrdered(
+            replica -> {
+              rangeVersions.put(
+                  Range.closedOpen(replica.range.start(), replica.range.end()),
+                  replica.rangeVersion);
+              versionsByShard.put(replica.log.shardId(), replica.rangeVersion);
+            });
+    replicas.removeIf(
+        replica ->
+            isSuperseded(
+                replica.range.start(), requireNonNull(versionsByShard.get(replica.log.shardId()))));
   }
 
   private void addBroker(BrokerData broker) throws IOException {
@@ -86,8 +131,7 @@ final class Survey {
 
   private void addReplica(SurvivingReplica replica) throws IOException {
     replicas.add(replica);
-    startKeys.add(replica.log.range().start());
-    startKeys.add(replica.log.range().end());
+
     if (replica.log.shardId() != RouteKeys.CONTROLLER_SHARD_ID) {
       try {
         replica.readContent(content -> readShardRows(replica, content));
@@ -104,13 +148,29 @@ final class Survey {
         replica.shardIdsByStartKey.put(splitKey, childId++);
       }
     }
-    KeyRange range = replica.log.range();
+    Merge merge = content.lastMerge();
+    if (merge != null) {
+      replica.range = new KeyRange(replica.range.start(), merge.endKey());
+      replica.rangeVersion = merge.rangeVersion();
+    }
+    KeyRange range = replica.range;
     for (Row row : content.rows().scanTable(Tables.SHARD, range)) {
       replica.shardRowsByStartKey.put(
           row.key().routeKey(), RowCodec.parseRow(ShardRow.parser(), row.value()));
     }
     for (Row row : content.rows().scanTable(Tables.WATERMARK, range)) {
-      startKeys.add(Tables.getLeadingNumber(row.key()));
+      watermarks.merge(
+          Tables.getLeadingNumber(row.key()),
+          RowCodec.parseRow(WatermarkRow.parser(), row.value()),
+          Survey::combineWatermarks);
     }
+  }
+
+  private static WatermarkRow combineWatermarks(WatermarkRow first, WatermarkRow second) {
+    return WatermarkRow.newBuilder()
+        .setPosition(Math.max(first.getPosition(), second.getPosition()))
+        .setCompletedBelow(Math.max(first.getCompletedBelow(), second.getCompletedBelow()))
+        .setMinEpoch(Math.max(first.getMinEpoch(), second.getMinEpoch()))
+        .build();
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class SurvivingReplica {
   /** Orders the replicas that have one route key. A split's child is newer than its parent. */
   static final Comparator<SurvivingReplica> BY_RECENCY =
-      Comparator.<SurvivingReplica>comparingLong(replica -> replica.log.range().start())
+      Comparator.<SurvivingReplica>comparingLong(replica -> replica.range.start())
           .thenComparingLong(replica -> replica.log.last().getTerm())
           .thenComparingLong(replica -> replica.log.last().getIndex());
 
@@ -36,6 +36,11 @@ final class SurvivingReplica {
 
   final Map<Long, ShardRow> shardRowsByStartKey = new HashMap<>();
 
+  /** Includes the merges in its log, like {@link #rangeVersion}. */
+  KeyRange range;
+
+  long rangeVersion;
+
   /** Why some rows cannot be read, or null. */
   @Nullable String damage;
 
@@ -44,6 +49,8 @@ final class SurvivingReplica {
     this.broker = broker;
     this.brokerId = brokerId;
     this.log = log;
+    range = log.range();
+    rangeVersion = log.rangeVersion();
     hasStaleRows =
         switch (log.omissions()) {
           case NONE, INSERTS -> false;
@@ -67,7 +74,7 @@ final class SurvivingReplica {
     Long endKey = shardIdsByStartKey.higherKey(routeKey);
     return new KeyRange(
         requireNonNull(shardIdsByStartKey.floorKey(routeKey)),
-        endKey == null ? log.range().end() : endKey);
+        endKey == null ? range.end() : endKey);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.tiller.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import dev.tiller.queue.outbox.EpochGenerations;
 import dev.tiller.queue.outbox.OutboxRows;
 import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.rows.ShardRow;
@@ -31,7 +32,16 @@ final class TransferRepair {
 
   /** Records what the watermarks of one destination show about its sources. */
   static void inspectWatermarks(ShardLayout layout, ShardPlan destination, RowScanner rows) {
-    for (Row row : scanWatermarks(destination, rows)) {
+    int minGeneration = destination.getRow().getMinSourceGeneration();
+    for (ShardPlan source : minGeneration == 0 ? List.<ShardPlan>of() : layout.getQueueShards()) {
+      if (source.storedRow != null
+          && EpochGenerations.getGeneration(source.getRow().getEpoch()) < minGeneration) {
+        // The watermarks that would show which of its records are stored were deleted.
+        layout.reportLag(source, "lacks an epoch that shard " + destination.shardId + " knows");
+        destination.mayStoreRepeats = true;
+      }
+    }
+    for (Row row : scanWatermarks(layout, destination, rows)) {
       ShardPlan source = getSource(layout, row);
       WatermarkRow watermark = parseWatermark(row);
       long knownPosition = Math.max(watermark.getPosition(), watermark.getCompletedBelow() - 1);
@@ -55,7 +65,7 @@ final class TransferRepair {
       ShardLayout layout, ShardPlan destination, RowScanner rows) {
     return Iterables.transform(
         Iterables.filter(
-            scanWatermarks(destination, rows),
+            scanWatermarks(layout, destination, rows),
             row -> !isFromLostLeader(parseWatermark(row), getSource(layout, row))),
         row ->
             new Row(
@@ -117,10 +127,16 @@ final class TransferRepair {
                 != watermark.getIssuerId());
   }
 
-  /** A shard that is cut from its parent inherits the watermarks, as in a split. */
-  private static Iterable<Row> scanWatermarks(ShardPlan destination, RowScanner rows) {
+  /**
+   * Omits those of retired sources. A shard that is cut from its parent inherits the watermarks, as
+   * in a split.
+   */
+  private static Iterable<Row> scanWatermarks(
+      ShardLayout layout, ShardPlan destination, RowScanner rows) {
     long startKey = destination.getSourceRange().start();
-    return rows.scanTable(Tables.WATERMARK, new KeyRange(startKey, startKey + 1));
+    return Iterables.filter(
+        rows.scanTable(Tables.WATERMARK, new KeyRange(startKey, startKey + 1)),
+        row -> getSource(layout, row).range.start() == Tables.getLeadingNumber(row.key()));
   }
 
   private static ShardPlan getSource(ShardLayout layout, Row watermark) {

@@ -38,7 +38,7 @@ final class FakeBroker implements BrokerData {
   @Override
   public Content readContent(int shardId) {
     FakeReplica replica = replicas.get(shardId);
-    return new Content(replica.splits, replica::scanTable);
+    return new Content(replica.splits, replica.lastMerge, replica::scanTable);
   }
 
   @Override

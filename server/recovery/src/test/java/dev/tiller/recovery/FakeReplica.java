@@ -9,6 +9,7 @@ import dev.tiller.replication.recovery.StoppedReplica.Omissions;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ final class FakeReplica {
   final NavigableMap<RowKey, ByteString> rows = new TreeMap<>();
   final List<Split> splits = new ArrayList<>();
   KeyRange range;
+  long rangeVersion;
+  Merge lastMerge;
   List<Integer> voterIds = List.of(1, 2, 3);
   long term = 2;
   long lastIndex = 100;
@@ -46,6 +49,7 @@ final class FakeReplica {
     return new StoppedReplica(
         shardId,
         range,
+        rangeVersion,
         state.setIndex(committedIndex).setTerm(2).build(),
         state.setIndex(lastIndex).setTerm(term).build(),
         mayLackAcknowledgedEntries,

@@ -12,11 +12,13 @@ import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
+import dev.tiller.shard.RowStore.ReadCallback;
 import dev.tiller.shard.ScanResult;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
 import dev.tiller.shard.mutation.AbstractRowStore;
 import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.shard.replica.SplitResult;
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One run of a shard's service, and the {@link RowStore} that turns its writes into log entries. It
- * ends with the term or with a split. Owned by the shard's loop.
+ * ends with the term, a change of the range, or a restart. Owned by the shard's loop.
  */
 final class LeaderRowStore extends AbstractRowStore {
   /**
@@ -93,6 +95,8 @@ final class LeaderRowStore extends AbstractRowStore {
   private long sealedBytes;
   private long proposedBytes;
   private @Nullable SplitRequest splitRequest;
+  private @Nullable Merge merge;
+  private long lastBatch = Long.MAX_VALUE;
   private boolean isStartingSplit;
   private boolean isCommitRequested;
   private boolean isSealScheduled;
@@ -275,6 +279,26 @@ final class LeaderRowStore extends AbstractRowStore {
   @Override
   public DiskReserve getDiskReserve() {
     return Comparators.max(peerDiskReserve, host.disk.getReserve());
+  }
+
+  @Override
+  public boolean tryRestartService() {
+    if (!isSealing || isSplitting()) {
+      return false;
+    }
+    lastBatch = getOpenBatch();
+    return true;
+  }
+
+  @Override
+  public boolean tryExtendRange(long endKey, long rangeVersion) {
+    merge = tryRestartService() ? new Merge(endKey, rangeVersion) : null;
+    return merge != null;
+  }
+
+  /** Returns whether the service's last batch has committed. */
+  boolean hasEnded() {
+    return committedBatch >= lastBatch;
   }
 
   long getUnproposedBytes() {
@@ -511,7 +535,9 @@ final class LeaderRowStore extends AbstractRowStore {
       isSealing = false;
     }
     if (isWritable) {
-      SharedBuffer payload = batches.sealBatch(split, getCutClock().sealBatch());
+      isWritable = split == null && getOpenBatch() < lastBatch;
+      SharedBuffer payload =
+          batches.sealBatch(split != null ? split : merge, getCutClock().sealBatch());
       sealedBatches.add(
           new SealedBatch(payload, openPrecondition, openActions, loop.eventLoop.getMonotonicMs()));
       openPrecondition = NO_PRECONDITION;
@@ -519,7 +545,6 @@ final class LeaderRowStore extends AbstractRowStore {
       host.disk.recordAdmission(payload.getLength());
       openActions = new ArrayList<>();
       isCommitRequested = false;
-      isWritable = split == null;
     }
   }
 }

@@ -58,6 +58,9 @@ final class LocalShard {
     host = loop.host;
     claim = new ProcessClaim(loop.random.nextLong(), 0);
     snapshotReceiver = new SnapshotReceiver(this);
+    if (log.getHardState().getGeneration() > 0) {
+      host.directory.markLogDiscarded(shardId);
+    }
   }
 
   @Nullable Replica getReplica() {
@@ -231,6 +234,7 @@ final class LocalShard {
   private void discardReplica(
       Replica current, SnapshotMetadata minSnapshot, CheckpointBatch batch) {
     stopReplica(current);
+    host.directory.markLogDiscarded(shardId);
     log.discardEntries(current.node.createTombstone(), Records.toCommittedEntry(minSnapshot));
     log.addHardState(batch);
     KeyRange range = current.rows.getRange();

@@ -22,6 +22,8 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.SoleCopyMarker;
+import dev.tiller.shard.mutation.Merge;
+import dev.tiller.shard.mutation.RangeChange;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
 import java.util.List;
@@ -59,6 +61,7 @@ final class Replica {
   final SplitDriver splitDriver;
   final ReplicaRepair repair;
   private final DemotionDriver demotionDriver;
+  private final RangeChangeGate rangeChangeGate;
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;
@@ -95,6 +98,8 @@ final class Replica {
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
     snapshotSenders = new SnapshotSenders(this);
     splitDriver = new SplitDriver(this);
+    rangeChangeGate =
+        new RangeChangeGate(shard.shardId, rows, loop, this::advanceIfOpen, this::onOvertaken);
     deferredAppends = new DeferredAppends(this);
     leaderTracker =
         new LeaderTracker(
@@ -263,6 +268,21 @@ final class Replica {
     transferLeadershipToAnyVoter();
   }
 
+  /** Has a leader replace this replica by a snapshot, like one with unreadable rows. */
+  private void onOvertaken() {
+    if (!isClosed && !repair.isDamaged()) {
+      LOG.info(
+          "Shard {} needs a snapshot, because a later part of it arrived first", shard.shardId);
+      repair.setDamaged(true);
+    }
+  }
+
+  private void advanceIfOpen() {
+    if (!isClosed) {
+      advance();
+    }
+  }
+
   void onDamageReported(int followerId) {
     DiscardPermit permit = followerRepairs.onDamageReported(followerId, session != null);
     if (permit != null) {
@@ -317,6 +337,7 @@ final class Replica {
     rows.releaseEntries(loop.eventLoop.getMonotonicMs(), releaseHandler);
     deferredAppends.onTick();
     rows.onTick();
+    rangeChangeGate.onTick();
     snapshotSenders.onTick();
     membershipDriver.onTick(session != null && !session.isSplitting());
     // A leader that does not serve, as during a stalled read, must still promote a returned voter.
@@ -364,9 +385,9 @@ final class Replica {
 
   /** Applies the committed entries, and starts, feeds or stops the service as the role requires. */
   void advance() {
-    for (Entry entry = node.pollCommittedEntry();
+    for (Entry entry = node.pollCommittedEntry(rangeChangeGate);
         entry != null;
-        entry = node.pollCommittedEntry()) {
+        entry = node.pollCommittedEntry(rangeChangeGate)) {
       applyEntry(entry);
       entry.payload().release();
     }
@@ -379,7 +400,7 @@ final class Replica {
     leaderTracker.updateLeader();
     boolean isRestarting = node.getTerm() == restartTerm && node.getAppliedIndex() < restartIndex;
     long servingTerm = isRestarting ? 0 : repair.getServingTerm();
-    if (session != null && session.getTerm() != servingTerm) {
+    if (session != null && (session.getTerm() != servingTerm || session.hasEnded())) {
       stopSession();
     }
     publishRoute();
@@ -461,7 +482,7 @@ final class Replica {
       }
     }
     long nowMs = loop.eventLoop.getMonotonicMs();
-    Split split =
+    RangeChange change =
         rows.committedEntries.addEntry(
             entry.index(), entry.payload(), positions.getLocation(entry.index()), nowMs);
     deferredAppends.restartCommitWait(nowMs);
@@ -469,7 +490,12 @@ final class Replica {
       session.onEntryApplied(entry.index());
     }
     rows.releaseEntries(nowMs, releaseHandler);
-    if (split != null) {
+    if (change instanceof Merge merge) {
+      stopSession();
+      snapshotSenders.abortTransfers();
+      rows.applyMerge(merge);
+      publishedMembership = null;
+    } else if (change instanceof Split split) {
       Runnable onChildrenStarted = session == null ? () -> {} : session.takeSplitCallback(split);
       stopSession();
       rows.applySplit(split, onChildrenStarted);
@@ -512,6 +538,7 @@ final class Replica {
             .setShardId(shard.shardId)
             .setStartKey(rows.getRange().start())
             .setEndKey(rows.getRange().end())
+            .setRangeVersion(rows.getRangeVersion())
             .addAllReplicaIds(membership.getVotersList())
             .setLeaderId(leaderId)
             .build();

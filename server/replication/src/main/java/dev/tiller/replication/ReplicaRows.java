@@ -14,6 +14,7 @@ import dev.tiller.replication.store.RangeVerifier;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
@@ -46,6 +47,7 @@ final class ReplicaRows {
   private final RaftNode node;
   private final List<SplitRecord> splits;
   private KeyRange range;
+  private long rangeVersion;
   private long checkpointIndex;
   private long storedBytes;
   private long tickCount;
@@ -58,6 +60,7 @@ final class ReplicaRows {
     committedEntries = new CommittedEntryBuffer(buffers, host.memory);
     splits = new ArrayList<>(checkpoint.getSplitsList());
     range = Records.toKeyRange(checkpoint.getRange());
+    rangeVersion = checkpoint.getRangeVersion();
     checkpointIndex = checkpoint.getApplied().getIndex();
   }
 
@@ -67,6 +70,15 @@ final class ReplicaRows {
 
   KeyRange getRange() {
     return range;
+  }
+
+  long getRangeVersion() {
+    return rangeVersion;
+  }
+
+  /** Returns whether a split of this shard has used {@code firstChildShardId}. */
+  boolean hasSplitInto(int firstChildShardId) {
+    return splits.stream().anyMatch(split -> split.getChildShardId() == firstChildShardId);
   }
 
   /** Returns the last estimate of the checkpointed rows' size. */
@@ -112,6 +124,7 @@ final class ReplicaRows {
     return ShardCheckpoint.newBuilder()
         .setRange(Records.toRouteRange(range))
         .setApplied(node.describeSnapshot(index))
+        .setRangeVersion(rangeVersion)
         .addAllSplits(splits)
         .setLeaderId(node.getLeaderId())
         .build();
@@ -190,6 +203,14 @@ final class ReplicaRows {
     host.storage.getWriter().flushStore(() -> startActions.forEach(Runnable::run));
   }
 
+  /** Takes over a range that {@link RangeChangeGate} has reserved. */
+  void applyMerge(Merge merge) {
+    range = new KeyRange(range.start(), merge.endKey());
+    rangeVersion = merge.rangeVersion();
+    writeCheckpoint();
+    LOG.info("Shard {} has absorbed the route keys up to {}", shard.shardId, merge.endKey());
+  }
+
   /** Adds a child's first checkpoint to {@code batch}, and returns the action that starts it. */
   private Runnable prepareChild(
       int childId, KeyRange childRange, CheckpointBatch batch, Runnable onStarted) {
@@ -197,7 +218,10 @@ final class ReplicaRows {
     InitialVerification inherited = InitialVerification.ofSplit(node, node.getAppliedIndex());
     ShardCheckpoint child =
         Records.createFirstCheckpoint(
-            childRange, node.getAppliedMetadata().getMembership(), leaderId);
+                childRange, node.getAppliedMetadata().getMembership(), leaderId)
+            .toBuilder()
+            .setRangeVersion(rangeVersion)
+            .build();
     host.directory.assignLoop(childId, leaderId);
     host.directory.setBeingCreated(childId, true);
     host.shardStore.putCheckpoint(batch, childId, child);

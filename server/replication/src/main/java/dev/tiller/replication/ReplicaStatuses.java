@@ -59,7 +59,8 @@ final class ReplicaStatuses {
         status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),
         replica.getOperationCount(),
         session == null ? 0 : session.getWaitingSendCount(),
-        replica.rows.getStoredBytes());
+        replica.rows.getStoredBytes(),
+        replica.rows.getRangeVersion());
   }
 
   private static Stall findStall(Replica leader) {

@@ -27,6 +27,7 @@ final class ShardDirectory {
     volatile boolean isRemoved;
     volatile boolean isBeingCreated;
     volatile boolean isDamaged;
+    volatile boolean hasDiscardedLog;
 
     Entry(int loopIndex, int leaderId) {
       this.loopIndex = loopIndex;
@@ -82,6 +83,26 @@ final class ShardDirectory {
     }
     reservedRanges.put(range.start(), range.end());
     return true;
+  }
+
+  /** Moves the end of a reserved range up to {@code endKey}, unless that overlaps another. */
+  synchronized boolean extendRange(KeyRange range, long endKey) {
+    if (!reserveRange(new KeyRange(range.end(), endKey))) {
+      return false;
+    }
+    reservedRanges.remove(range.end());
+    reservedRanges.put(range.start(), endKey);
+    return true;
+  }
+
+  /** Records that an assigned shard has left a tombstone, so that no split may create it. */
+  void markLogDiscarded(int shardId) {
+    getEntry(shardId).hasDiscardedLog = true;
+  }
+
+  boolean hasDiscardedLog(int shardId) {
+    Entry entry = entries.get(shardId);
+    return entry != null && entry.hasDiscardedLog;
   }
 
   /** Frees a range. The deletion of its rows must have been submitted to the checkpoint writer. */

@@ -157,9 +157,12 @@ final class SnapshotReceiver {
     KeyRange oldRange = replica.rows.getRange();
     boolean isReserved =
         replica.rows.isPresent()
-            ? range.start() == oldRange.start() && oldRange.contains(range.end() - 1)
+            ? range.start() == oldRange.start()
+                && (range.end() <= oldRange.end()
+                    || host.directory.extendRange(oldRange, range.end()))
             : host.directory.reserveRange(range);
     if (!isReserved) {
+      removeRetiredReplicas(started);
       host.snapshotThrottle.receiverPermits.release();
       return false;
     }
@@ -174,6 +177,14 @@ final class SnapshotReceiver {
       host.directory.replaceRange(oldRange, List.of(range));
     }
     return true;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The leader repeats its offer.
+  private void removeRetiredReplicas(Transfer refused) {
+    long rangeVersion = refused.offer.getCheckpoint().getRangeVersion();
+    if (rangeVersion > 0) {
+      RetiredReplicas.removeReplicas(host.loops, shard.shardId, refused.range, rangeVersion);
+    }
   }
 
   private void recordSkippedSplits(ShardCheckpoint offered, RaftNode node, CheckpointBatch batch) {

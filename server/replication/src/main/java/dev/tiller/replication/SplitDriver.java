@@ -38,7 +38,9 @@ final class SplitDriver {
     ShardService service = session == null ? null : session.acquireService();
     KeyRange range = replica.rows.getRange();
     boolean isBusy = lastAttempt != null && !lastAttempt.result().isDone();
-    if (service == null || isBusy || range.end() != attempt.expectedEndKey()) {
+    // After a merge, a late command can name the right end key again.
+    boolean isRepeated = replica.rows.hasSplitInto(attempt.firstChildShardId());
+    if (service == null || isBusy || isRepeated || range.end() != attempt.expectedEndKey()) {
       attempt.result().complete(SplitResult.NOT_READY);
       return;
     }

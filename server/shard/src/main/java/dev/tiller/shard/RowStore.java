@@ -128,6 +128,27 @@ public interface RowStore {
   /** Discards the batches that are not yet replicated, and ends this period of leadership. */
   void stepDown(String reason);
 
+  /**
+   * Makes the batch that is being sealed the service's last. Once its actions have run, the host
+   * replaces the service. Call it in {@link ShardService#beforeSeal}.
+   *
+   * @return false, without any effect, during a split
+   */
+  default boolean tryRestartService() {
+    return false;
+  }
+
+  /**
+   * Does {@link #tryRestartService}, and extends the shard's range with that batch. Every shard up
+   * to {@code endKey} must be retired, because brokers delete its replicas.
+   */
+  default boolean tryExtendRange(long endKey, long rangeVersion) {
+    return false;
+  }
+
+  /** Returns the newest batch, open or not, in which this service has changed a table, or 0. */
+  long getLastBatchOfTable(int table);
+
   /** Returns the clock that places the cuts of backups between the batches. */
   CutClock getCutClock();
 

@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 
 /**
  * The logic that a shard's leader runs. An instance is created once the leader has applied every
- * entry of earlier terms, and is discarded when leadership ends or the shard splits. All methods
- * run on the shard's loop.
+ * entry of earlier terms, and is discarded when leadership ends or the shard's range changes. All
+ * methods run on the shard's loop.
  */
 public interface ShardService {
   /** Handles a request. Requests of one connection arrive in order, starting right at creation. */

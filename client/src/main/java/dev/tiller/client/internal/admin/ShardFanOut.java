@@ -20,7 +20,10 @@ import java.util.function.Predicate;
 final class ShardFanOut {
   private static final int MAX_CONCURRENT_CALLS = 256;
 
-  private record Range(long startKey, long endKey) {}
+  /**
+   * {@code followsShard}: the table had a shard that ended at {@code startKey}, and is asked too.
+   */
+  private record Range(long startKey, long endKey, boolean followsShard) {}
 
   private final RoutingTable table;
   private final ClientCall<?> operation;
@@ -59,16 +62,12 @@ final class ShardFanOut {
     visitRange(RouteKeys.getQueueStart(queueId), RouteKeys.getQueueEnd(queueId));
   }
 
-  /**
-   * Shards never merge, so no two of the ranges into which even a stale table divides share a
-   * shard.
-   */
   void visitRange(long startKey, long endKey) {
     long routeKey = startKey;
     while (routeKey < endKey) {
       ShardLocation shard = table.findShard(routeKey);
       long nextKey = shard == null ? endKey : Math.min(endKey, shard.getEndKey());
-      waitingRanges.add(new Range(routeKey, nextKey));
+      waitingRanges.add(new Range(routeKey, nextKey, routeKey != startKey));
       routeKey = nextKey;
     }
     if (callCount == 0 && waitingRanges.isEmpty()) {
@@ -102,7 +101,11 @@ final class ShardFanOut {
   private void onResponse(Range range, ShardAdminResponse response) {
     callCount--;
     answered = true;
-    visitor.accept(response);
+    ShardLocation shard = table.findShard(range.startKey());
+    // After a merge, the predecessor's answer includes this range.
+    if (!range.followsShard() || shard == null || shard.getStartKey() == range.startKey()) {
+      visitor.accept(response);
+    }
     visitRange(
         response.hasNextCursor() ? response.getNextCursor().getRouteKey() : range.endKey(),
         range.endKey());

@@ -103,6 +103,7 @@ public final class SettingRanges {
           new Range(1000, MAX_DURATION_MS);
       case "control.planner.repair-delay-ms", "replication.disk.wal-retention-ms" ->
           new Range(0, MAX_DURATION_MS);
+      case "control.planner.merge-delay-ms" -> new Range(100, MAX_DURATION_MS);
       case "queue.timing.reconnect-grace-ms", "router.frame-spacing.min-latency-ms" ->
           new Range(0, MINUTE_MS);
       case "control.initial-feature-level" -> new Range(FeatureLevel.V3, FeatureLevel.MAX);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class AcceptedConnection implements ConnectionHandler {
   private boolean fromClient;
   private int version;
   private IntSupplier requiredVersion = () -> 0;
+  private Runnable onClosed = () -> {};
   private boolean closed;
 
   /** {@code helloHandler} must call {@link #completeHandshake} or {@link #closeWithFailure}. */
@@ -94,6 +96,15 @@ public final class AcceptedConnection implements ConnectionHandler {
               .formatted(requiredVersion.getAsInt(), version));
     }
     return isOutdated;
+  }
+
+  /**
+   * If the caller's protocol is below {@code minVersion}, registers it until the connection closes.
+   */
+  public void registerIfOlder(int minVersion, Supplier<Runnable> registration) {
+    if (version < minVersion && !closed) {
+      onClosed = registration.get();
+    }
   }
 
   boolean isFromClient() {
@@ -190,6 +201,7 @@ public final class AcceptedConnection implements ConnectionHandler {
   public void onClosed(String reason) {
     closed = true;
     releaseSlots();
+    onClosed.run();
     if (receiver == null) {
       helloTimer.cancel();
     } else {

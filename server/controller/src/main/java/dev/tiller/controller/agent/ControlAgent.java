@@ -89,6 +89,10 @@ public final class ControlAgent implements AutoCloseable {
     loop.execute(this::joinCluster);
   }
 
+  public OutdatedClients getOutdatedClients() {
+    return heartbeats.getOutdatedClients();
+  }
+
   /** Reports {@code logDelayMs}, the time for which the log's output has blocked, in heartbeats. */
   public void monitorLogOutput(LongSupplier logDelayMs) {
     loop.execute(() -> heartbeats.setLogDelaySource(logDelayMs));

@@ -43,6 +43,7 @@ final class HeartbeatSender {
   private final LocalView localView;
   private final MetadataSynchronizer synchronizer;
   private final AddressCheck addressCheck;
+  private final OutdatedClients outdatedClients;
   private LongSupplier logDelayMs = () -> 0;
 
   /** Only the reply to the newest heartbeat triggers the next one. */
@@ -68,6 +69,11 @@ final class HeartbeatSender {
     this.localView = localView;
     this.synchronizer = synchronizer;
     this.addressCheck = addressCheck;
+    outdatedClients = new OutdatedClients(context.getLoop()::getMonotonicMs);
+  }
+
+  OutdatedClients getOutdatedClients() {
+    return outdatedClients;
   }
 
   void setLogDelaySource(LongSupplier logDelayMs) {
@@ -149,6 +155,7 @@ final class HeartbeatSender {
             .addAllReplicas(reports)
             .addAllSplitFailures(unreportedFailures)
             .setStopping(stopping)
+            .setHasOutdatedClients(outdatedClients.isAnyKnown())
             .setIncarnation(addressCheck.getIncarnation())
             .setAddressUnreachable(!addressCheck.isReachable())
             .setUnreachedMs(addressCheck.getUnreachedMs())

@@ -83,11 +83,13 @@ final class LocalView {
 
   private boolean isFresherThanCache(ReplicaReport report) {
     ShardRoute route = report.getRoute();
-    if (route.getStartKey() == route.getEndKey()) {
+    if (route.getStartKey() == route.getEndKey() || context.metadata().isRetired(route)) {
       return false;
     }
     ShardRecord cached = context.metadata().findShard(route.getShardId());
-    if (cached == null || report.getMembershipIndex() > cached.getMembershipIndex()) {
+    if (cached == null
+        || route.getRangeVersion() > cached.getRoute().getRangeVersion()
+        || report.getMembershipIndex() > cached.getMembershipIndex()) {
       return true;
     }
     boolean otherLeader =

@@ -19,7 +19,10 @@ final class ReplicaReports {
             .setLeaderId(status.leaderId());
     KeyRange range = status.range();
     if (range != null) {
-      route.setStartKey(range.start()).setEndKey(range.end());
+      route
+          .setStartKey(range.start())
+          .setEndKey(range.end())
+          .setRangeVersion(status.rangeVersion());
     }
     return ReplicaReport.newBuilder()
         .setRoute(route)

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** Creates the records of the cluster, brokers and shards with which a restored cluster starts. */
 public final class RestoredMetadata {
+  /** Exceeds the generations of epochs that a forced recovery's controller may have lost. */
+  private static final int SKIPPED_GENERATION_COUNT = 1 << 16;
+
   private RestoredMetadata() {}
 
   /** Returns what the queue shards need of {@code restore}. */
@@ -48,6 +51,9 @@ public final class RestoredMetadata {
     ClusterRecord.Builder cluster =
         stored.toBuilder()
             .clearRestore()
+            .clearDowntimesMs()
+            .clearDrainedGeneration()
+            .setLastGeneration(stored.getLastGeneration() + SKIPPED_GENERATION_COUNT)
             .mergeFrom(identity)
             .setFeatureLevel(FeatureLevel.MAX)
             .setRequiredVersion(FeatureLevel.MAX)

@@ -14,6 +14,7 @@ import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Quotas;
@@ -215,6 +216,17 @@ public final class ClusterMetadata implements Catalog {
   /** Returns the last shard that starts at or below {@code routeKey}. */
   public ShardRecord getShardAt(long routeKey) {
     return requireNonNull(shardsByStartKey.floorEntry(routeKey)).getValue();
+  }
+
+  /** Returns whether a replica's {@code route} belongs to a shard that a merge has retired. */
+  public boolean isRetired(ShardRoute route) {
+    if (findShard(route.getShardId()) != null || shardsByStartKey.isEmpty()) {
+      return false;
+    }
+    return route.getStartKey() == route.getEndKey()
+        ? containsKeyOf(
+            MetadataRecord.newBuilder().setShard(ShardRecord.newBuilder().setRoute(route)).build())
+        : route.getRangeVersion() < getShardAt(route.getStartKey()).getRoute().getRangeVersion();
   }
 
   /** Returns the brokers that have a replica of {@code shard} or are about to get one. */
@@ -476,7 +488,13 @@ public final class ClusterMetadata implements Catalog {
                 secrets.remove(record.getToken()) && secrets.isEmpty() ? null : secrets);
       }
       case QUOTA -> quotas = quotas.withQuota(record.getQuota().getPrefix(), null);
-      case CLUSTER, SHARD, BODY_NOT_SET ->
+      case SHARD -> {
+        ShardRoute route = record.getShard().getRoute();
+        shardsById.remove(route.getShardId());
+        // A later split may have started another shard at this key.
+        shardsByStartKey.remove(route.getStartKey(), record.getShard());
+      }
+      case CLUSTER, BODY_NOT_SET ->
           throw new IllegalStateException(
               "a " + record.getBodyCase() + " record cannot be deleted");
     }

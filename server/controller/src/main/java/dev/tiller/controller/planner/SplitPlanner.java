@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Decides when a shard splits. Shards never merge and larger ones batch better, so each rule splits
- * only as far as it must.
+ * Decides when a shard splits. Only empty shards merge, and larger ones batch better, so each rule
+ * splits only as far as it must.
  */
 final class SplitPlanner {
   /** A shard above this multiple of a busy shard's fair share of the load is split. */

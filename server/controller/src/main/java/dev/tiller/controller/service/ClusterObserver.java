@@ -98,6 +98,12 @@ final class ClusterObserver {
         new ReceivedHeartbeat(heartbeat, loop.getMonotonicMs(), reportsByShard));
   }
 
+  void forgetShard(int shardId) {
+    loads.remove(shardId);
+    changeTimesMs.remove(shardId);
+    estimator.forgetShard(shardId);
+  }
+
   void forgetBroker(int brokerId) {
     heartbeats.remove(brokerId);
     slowBrokers.forgetBroker(brokerId);
@@ -135,6 +141,11 @@ final class ClusterObserver {
 
   boolean isUp(int brokerId) {
     return heartbeats.containsKey(brokerId) && !isDown(brokerId);
+  }
+
+  boolean hasOutdatedClients() {
+    return heartbeats.values().stream()
+        .anyMatch(received -> received.heartbeat().getHasOutdatedClients());
   }
 
   boolean isDiskFull(int brokerId) {
@@ -260,7 +271,10 @@ final class ClusterObserver {
     int shardId = report.getRoute().getShardId();
     ShardRecord shard = metadata.findShard(shardId);
     if (shard == null) {
-      if (!report.getMembershipCommitted()) {
+      // With another range version, it is retired or follows a merge that is not yet recorded.
+      ShardRoute parent = metadata.getShardAt(report.getRoute().getStartKey()).getRoute();
+      if (!report.getMembershipCommitted()
+          || report.getRoute().getRangeVersion() != parent.getRangeVersion()) {
         return;
       }
       shard = recordSplit(report);

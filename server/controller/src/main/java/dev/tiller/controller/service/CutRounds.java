@@ -29,6 +29,7 @@ final class CutRounds {
   private final EventLoop loop;
   private final int timeoutMs;
   private @Nullable Round current;
+  private int unstartedCount;
 
   CutRounds(MetadataStore store, ShardCaller shards, EventLoop loop, int timeoutMs) {
     this.store = store;
@@ -41,6 +42,11 @@ final class CutRounds {
   /** Stores the next cut number, and answers {@code call} once every queue shard has its cut. */
   void startCut(Call call) {
     RefusalException.throwIfPresent(metadata.checkFeatureLevel(FeatureLevel.V4, "a backup"));
+    if (RetirementDriver.isMerging(metadata)) {
+      // A retired shard makes no cut, and its successor may have made one without its range.
+      throw new RefusalException(FailureCode.UNAVAILABLE, "shards are merging");
+    }
+    unstartedCount++;
     // With the clock, the number also exceeds the shards' if a forced recovery lost the last one.
     long cutNumber = Math.max(metadata.getCluster().getCutNumber() + 1, loop.getWallClockMs());
     store.putCluster(metadata.getCluster().toBuilder().setCutNumber(cutNumber));
@@ -54,7 +60,12 @@ final class CutRounds {
     }
   }
 
+  boolean isRunning() {
+    return current != null || unstartedCount > 0;
+  }
+
   private void startRound(Call call, long cutNumber) {
+    unstartedCount--;
     if (current != null) {
       failRound(current, FailureCode.CONFLICT, "a later backup has replaced this one");
     }

@@ -76,6 +76,10 @@ final class LoadEstimator {
     }
   }
 
+  void forgetShard(int shardId) {
+    shares.remove(shardId);
+  }
+
   /** Returns the operations per second that a shard has when the cluster is at its recent peak. */
   double getSustainedLoad(int shardId) {
     return getShare(shardId).getValue() * peakOperationsPerS;

@@ -48,7 +48,10 @@ final class MetadataBarrier {
             shards,
             loop,
             getConfirmedVersion(),
-            version -> LogCatalogVersion.newBuilder().setVersion(version),
+            version ->
+                LogCatalogVersion.newBuilder()
+                    .setVersion(version)
+                    .setDrainedGeneration(metadata.getCluster().getDrainedGeneration()),
             this::onRangeLogged);
     barrier.raiseNumber(
         Stream.concat(
@@ -79,6 +82,11 @@ final class MetadataBarrier {
             onTimeout.accept(describePendingShard(version, range));
           }
         });
+  }
+
+  /** Has all shards log a committed version, and waits for none. */
+  void spreadVersion(long version) {
+    barrier.raiseNumber(version);
   }
 
   /**

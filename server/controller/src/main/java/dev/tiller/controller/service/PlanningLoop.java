@@ -182,7 +182,10 @@ final class PlanningLoop {
     ReplicaReport leaderReport = observer.findLeaderReport(shard);
     ReplicaCommand pending = operations.getPendingCommand(shardId);
     ShardView.State state = ShardView.State.STABLE;
-    if (leaderReport == null || pending.hasSplit() || pending.hasTransferLeadershipTo()) {
+    if (leaderReport == null
+        || shard.hasRetirement()
+        || pending.hasSplit()
+        || pending.hasTransferLeadershipTo()) {
       state = ShardView.State.BLOCKED;
     } else if (operations.isBusy(shard)
         || operations.getSplits().isAwaitingRetry(shardId)

@@ -36,10 +36,12 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /** Creates, changes, deletes and lists queues. Owned by the shard's loop. */
 final class QueueCatalog {
   private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_SKIPPED_NUMBERS = 1024;
   private static final int MAX_PAGE_SIZE = 10_000;
   private static final int MAX_EXPECTED_SENDS_PER_S = 100_000_000;
   private static final int MAX_DELIVERIES_PER_S = 1_000_000;
@@ -50,6 +52,7 @@ final class QueueCatalog {
   private final ClusterMetadata metadata;
   private final MetadataBarrier barrier;
   private final WriteGuard guard;
+  private final IntPredicate isReservedId;
   private final EventLoop loop;
   private final ControlSettings settings;
 
@@ -62,12 +65,14 @@ final class QueueCatalog {
       MetadataStore store,
       MetadataBarrier barrier,
       WriteGuard guard,
+      IntPredicate isReservedId,
       EventLoop loop,
       ControlSettings settings) {
     this.store = store;
     this.metadata = store.getMetadata();
     this.barrier = barrier;
     this.guard = guard;
+    this.isReservedId = isReservedId;
     this.loop = loop;
     this.settings = settings;
     expectedRates = new ExpectedRateIndex(loop, settings.planner().loadWindowMs());
@@ -265,19 +270,32 @@ final class QueueCatalog {
               + settings.maxQueueCount()
               + " queues and topics");
     }
-    if (metadata.getCluster().getLastQueueNumber() >= RouteKeys.MAX_QUEUE_NUMBER) {
-      throw new RefusalException(FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
-    }
+    int queueNumber = chooseQueueNumber();
     QuotaRegistry.checkNewName(metadata, request.getName());
     barrier.checkNameReusable(request.getName());
     guard.checkQueueChange(request, ticket);
     guard.recordCreationOrDeletion(request.getName());
-    int queueNumber = metadata.getCluster().getLastQueueNumber() + 1;
+
     configured.getQueueBuilder().setQueueId(RouteKeys.toQueueId(queueNumber));
     QueueRecord queue = configured.build();
     store.putQueue(queue);
     store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));
     return queue;
+  }
+
+  /** The numbers that it skips count as deleted. */
+  private int chooseQueueNumber() {
+    int lastNumber = metadata.getCluster().getLastQueueNumber();
+    for (int number = lastNumber + 1; number - lastNumber <= MAX_SKIPPED_NUMBERS; number++) {
+      if (number > RouteKeys.MAX_QUEUE_NUMBER) {
+        throw new RefusalException(
+            FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
+      }
+      if (!isReservedId.test(RouteKeys.toQueueId(number))) {
+        return number;
+      }
+    }
+    throw new RefusalException(FailureCode.UNAVAILABLE, "the shards for a new queue are merging");
   }
 
   private QueueRecord applyChanges(Principal principal, QueueRecord queue, QueueChanges changes) {

@@ -67,12 +67,26 @@ final class RequestDispatcher {
     guard = new WriteGuard(metadata, new TicketIssuer<>(loop, random));
     tokens = new TokenRegistry(store, barrier, loop);
     quotas = new QuotaRegistry(store, loop);
-    queues = new QueueCatalog(store, barrier, guard, loop, settings);
+    cuts = new CutRounds(store, shards, loop, settings.brokerTimeoutMs());
+    RetirementDriver retirements =
+        new RetirementDriver(store, shards, operations, barrier, loop, meters);
+    retirements.resumeRetirements();
+    ShardMerger merger =
+        new ShardMerger(
+            store,
+            shards,
+            new MergeCandidates(
+                metadata, shards, operations::isBusy, settings.planner().shardsPerBroker()),
+            retirements,
+            () -> cuts.isRunning() || observer.hasOutdatedClients(),
+            loop);
+    merger.schedulePolls(settings.planner().mergeDelayMs());
+    queues = new QueueCatalog(store, barrier, guard, merger::isReserved, loop, settings);
     topics = new TopicCatalog(store, queues, barrier, guard, loop);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer, settings);
-    cuts = new CutRounds(store, shards, loop, settings.brokerTimeoutMs());
+
     upgrades = new UpgradeFinalizer(store, observer, loop, settings);
     new PlanningLoop(
             store, observer, operations, heartbeats, queues, loop, planningExecutor, settings)

@@ -90,8 +90,16 @@ final class ShardOperations {
         : pending.command();
   }
 
+  void forgetShard(int shardId) {
+    pendingTransfers.remove(shardId);
+    splits.forgetShard(shardId);
+    observer.forgetShard(shardId);
+  }
+
   boolean isBusy(ShardRecord shard) {
-    return shard.getTargetVoterIdsCount() > 0 || hasPendingCommand(shard.getRoute().getShardId());
+    return shard.hasRetirement()
+        || shard.getTargetVoterIdsCount() > 0
+        || hasPendingCommand(shard.getRoute().getShardId());
   }
 
   /** Ends those of a shard's operations that have taken effect or timed out. */
@@ -144,6 +152,13 @@ final class ShardOperations {
     for (ReplicaReport report : heartbeat.getReplicasList()) {
       int shardId = report.getRoute().getShardId();
       ShardRecord shard = metadata.findShard(shardId);
+      if (metadata.isRetired(report.getRoute())) {
+        commands.add(
+            ReplicaCommand.newBuilder()
+                .setShardId(shardId)
+                .setRemoveAtMembershipIndex(Long.MAX_VALUE)
+                .build());
+      }
       if (shard == null) {
         continue;
       }

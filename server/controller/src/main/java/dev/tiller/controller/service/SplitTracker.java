@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,6 +159,11 @@ final class SplitTracker {
   /** Returns the value of {@link dev.tiller.shard.replica.MoveTarget#urgent}. */
   boolean isMoveUrgent(int shardId) {
     return loop.getMonotonicMs() < urgencyEndsMs.getOrDefault(shardId, Long.MIN_VALUE);
+  }
+
+  void forgetShard(int shardId) {
+    Stream.of(pendingSplits, backoffs, newPartEndsMs, urgencyEndsMs)
+        .forEach(map -> map.remove(shardId));
   }
 
   void onActionStarted(int shardId) {

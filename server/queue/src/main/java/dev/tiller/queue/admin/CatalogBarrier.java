@@ -8,6 +8,7 @@ import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
+import java.util.function.BiConsumer;
 
 /**
  * Logs the oldest catalog with which the shard may be served, so that no later leader accepts a
@@ -36,8 +37,8 @@ public final class CatalogBarrier {
     }
   }
 
-  /** Handles a {@link LogCatalogVersion}. */
-  public void onLogCatalogVersion(Call call) {
+  /** Handles a {@link LogCatalogVersion}. {@code preparation} runs the answer that it is passed. */
+  public void onLogCatalogVersion(Call call, BiConsumer<Call, Runnable> preparation) {
     LogCatalogVersion request = call.getRequest().getLogCatalogVersion();
     if (!call.getPrincipal().isBroker()) {
       call.fail(FailureCode.PERMISSION_DENIED, "only a broker may log a catalog version");
@@ -56,7 +57,11 @@ public final class CatalogBarrier {
           CatalogVersionLogged.newBuilder()
               .setEndKey(runtime.range.end())
               .setNextFencingToken(row.getNextToken());
-      runtime.respondAfterCommit(call, Response.newBuilder().setCatalogVersionLogged(result));
+      preparation.accept(
+          call,
+          () ->
+              runtime.respondAfterCommit(
+                  call, Response.newBuilder().setCatalogVersionLogged(result)));
     }
   }
 }

@@ -108,7 +108,7 @@ public final class TransferReceiver {
     if (!runtime.range.contains(query.getMinRouteKey())
         || !runtime.range.contains(query.getMaxRouteKey())) {
       call.fail(runtime.createWrongShard());
-    } else if (source.isFenced(query)) {
+    } else if (source.isFenced(query) || sources.isObsolete(query.getSourceEpoch())) {
       refuseEpoch(call, query.getSourceEpoch());
     } else {
       sources.fenceEarlierEpochs(source, query);
@@ -160,7 +160,7 @@ public final class TransferReceiver {
       Call call, TransferView transfer, List<RecordView> records, TransferSources.Source source) {
     TransferHeader header = transfer.header();
     long watermark = source.getMinWatermark(header);
-    if (source.isFenced(header.sourceEpoch())) {
+    if (source.isFenced(header.sourceEpoch()) || sources.isObsolete(header.sourceEpoch())) {
       // Even a duplicate is refused: its position may be a dropped one below the watermark.
       refuseEpoch(call, header.sourceEpoch());
     } else if (source.isOverlapping(header.issuer())) {

@@ -20,6 +20,7 @@ import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.WorkerLeaseIndex;
+import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
@@ -197,6 +198,12 @@ public final class LeaseTable {
     if (!runtime.range.contains(handle.routeKey())) {
       return runtime.createWrongShard();
     }
+    if (mayBeFromRetiredShard(handle)) {
+      return Failures.create(
+          FailureCode.OUTCOME_UNKNOWN,
+          "the queue was deleted, and the outcome of fencing token %d is no longer recorded"
+              .formatted(handle.firstToken()));
+    }
     int tag =
         handle.key().getLength() > Limits.MAX_KEY_BYTES
             ? LeaseSigner.INVALID_TAG
@@ -307,6 +314,14 @@ public final class LeaseTable {
       editor.setLeaseDeadline(entry, deadlineMs);
     }
     return (int) Math.max(0, lease.getDeadlineMs() - nowMs);
+  }
+
+  /** This shard may share the secret of such a handle's shard, but knows none of its leaders. */
+  private boolean mayBeFromRetiredShard(LeaseView handle) {
+    ShardRow.Builder row = metadata.getRow();
+    return ShardMetadata.mayBeAbsorbed(row, handle.routeKey())
+        && handle.firstToken() < row.getMerges().getEndToken()
+        && runtime.catalog.isDeleted(RouteKeys.getQueueId(handle.routeKey()));
   }
 
   private int findTag(long token) {

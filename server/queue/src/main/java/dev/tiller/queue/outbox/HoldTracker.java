@@ -127,7 +127,14 @@ public final class HoldTracker {
   /** Answers a destination once the commit that {@code hold} names is complete. */
   public void onAwaitCompletion(Call call, Hold hold) {
     long position = hold.getPosition();
-    if (hold.getSourceStartKey() != runtime.range.start()) {
+    if (outbox.isFromRetiredShard(hold)) {
+      // Only the current leader knows that no split has started a shard at that key since.
+      long completedBelow = outbox.getNextPosition();
+      runtime.respondAfterCommit(
+          call,
+          Response.newBuilder()
+              .setTransfer(TransferResponse.newBuilder().setCompletedBelow(completedBelow)));
+    } else if (hold.getSourceStartKey() != runtime.range.start()) {
       call.fail(runtime.createWrongShard());
     } else if (position >= outbox.getNextPosition()) {
       call.fail(FailureCode.NOT_LEADER, "a later leader assigned position " + position);

@@ -51,7 +51,7 @@ public final class Outbox {
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
   private final IssuerHistory issuers;
-  private final long epoch;
+
   private final OutboxRows rows;
   private final TransferSender sender;
   private final PreparedOutputs prepares;
@@ -68,6 +68,7 @@ public final class Outbox {
   private final ArrayDeque<OutboxRecord> unroutableRecords = new ArrayDeque<>(0);
   private final OutboxMemory memory;
   private List<OutboxRecord> openRecords = new ArrayList<>();
+  private long epoch;
   private long recordCount;
   private long contentBytes;
   private @Nullable OutboxRecovery recovery;
@@ -325,9 +326,20 @@ public final class Outbox {
     return epoch;
   }
 
-  /** Handles another shard's failure. A fenced leader that can still commit has no successor. */
-  void reportRollbackIfFenced(Failure failure) {
-    if (failure.getCode() == FailureCode.FENCED_EPOCH) {
+  /** Uses {@code minEpoch} once it has committed, so that every later leader exceeds it. */
+  void raiseEpoch(long minEpoch) {
+    if (shardRow.getEpoch() < minEpoch) {
+      shardRow.setEpoch(minEpoch);
+      runtime.store.afterCommit(() -> epoch = minEpoch);
+    }
+  }
+
+  /**
+   * Handles another shard's failure of a request with {@code sentEpoch}. A fenced leader that can
+   * still commit has no successor.
+   */
+  void reportRollbackIfFenced(Failure failure, long sentEpoch) {
+    if (failure.getCode() == FailureCode.FENCED_EPOCH && sentEpoch == epoch) {
       issuers.reportRollback("another shard knows a leader with an epoch of at least " + epoch);
     }
   }
@@ -386,6 +398,15 @@ public final class Outbox {
       return incompleteGroups.firstLongKey();
     }
     return recovery == null ? shardRow.getNextOutboxPosition() : recovery.getNextPosition();
+  }
+
+  /** Returns whether this shard has absorbed the source of {@code hold}, whose outbox was empty. */
+  boolean isFromRetiredShard(Hold hold) {
+    long sourceKey = hold.getSourceStartKey();
+    return sourceKey != runtime.range.start()
+        && runtime.range.contains(sourceKey)
+        && ShardMetadata.mayBeAbsorbed(shardRow, sourceKey)
+        && hold.getPosition() < getNextPosition();
   }
 
   boolean isComplete(long groupPosition) {

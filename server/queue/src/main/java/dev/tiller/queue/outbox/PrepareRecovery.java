@@ -68,7 +68,7 @@ final class PrepareRecovery {
         TransferRequest.newBuilder().setQueryWatermark(query),
         response -> {
           if (response.hasFailure()) {
-            outbox.reportRollbackIfFenced(response.getFailure());
+            outbox.reportRollbackIfFenced(response.getFailure(), query.getSourceEpoch());
             long delayMs = runtime.router.getSettings().getRetryDelayMs(failureCount + 1);
             runtime.scheduleTask(delayMs, () -> queryDestinations(groups, failureCount + 1));
           } else if (hasUnknownWatermark(groups, response.getTransfer())) {

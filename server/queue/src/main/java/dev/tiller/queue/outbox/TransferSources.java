@@ -6,15 +6,18 @@ import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Row;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** What this shard knows of each shard that has transferred to it. All of it stays in memory. */
 public final class TransferSources {
   // Upper bounds on encoded sizes. SOURCE_BYTES has the key, the descriptor and all scalar fields.
-  private static final long SOURCE_BYTES = 82;
+  private static final long SOURCE_BYTES = 89;
   private static final long QUEUE_WATERMARK_BYTES = 18;
 
   private final ShardRuntime runtime;
+  private final ShardRow.Builder shardRow;
   private final Long2ObjectMap<Source> sources = new Long2ObjectOpenHashMap<>();
 
   private boolean recovered;
@@ -42,6 +46,7 @@ public final class TransferSources {
     private long completedBelow;
     private long minEpoch;
     private long minEpochLeaderId;
+    private int generation;
     private @Nullable DependentTask lastOperation;
 
     private Source(long startKey) {
@@ -131,12 +136,17 @@ public final class TransferSources {
       completedBelow = Math.max(completedBelow, position);
     }
 
+    private void recordEpoch(long epoch) {
+      generation = Math.max(generation, EpochGenerations.getGeneration(epoch));
+    }
+
     boolean isComplete(long position) {
       return position < completedBelow;
     }
   }
 
-  public TransferSources(ShardRuntime runtime) {
+  public TransferSources(ShardRuntime runtime, ShardMetadata metadata) {
+    shardRow = metadata.getRow();
     this.runtime = runtime;
   }
 
@@ -165,6 +175,28 @@ public final class TransferSources {
     return sources.computeIfAbsent(startKey, Source::new);
   }
 
+  /** Returns whether {@code epoch} is refused for every source, since its watermarks are gone. */
+  public boolean isObsolete(long epoch) {
+    return EpochGenerations.getGeneration(epoch) < shardRow.getMinSourceGeneration();
+  }
+
+  /**
+   * Refuses the generations below {@code minGeneration}, and deletes the rows that only they used.
+   */
+  void trimWatermarks(int minGeneration) {
+    if (minGeneration <= shardRow.getMinSourceGeneration()) {
+      return;
+    }
+    shardRow.setMinSourceGeneration(minGeneration);
+    for (Source source : List.copyOf(sources.values())) {
+      if (source.generation < minGeneration && !source.hasWaitingOperation()) {
+        sources.remove(source.startKey);
+        runtime.store.delete(
+            Tables.createKey(Tables.WATERMARK, runtime.range.start(), source.startKey));
+      }
+    }
+  }
+
   /** Stores in the open batch the watermarks after a transfer that ends at {@code lastPosition}. */
   public void advanceWatermark(Source source, TransferHeader header, long lastPosition) {
     if (!source.watermarksByQueue.isEmpty() || !header.skippedQueueIds().isEmpty()) {
@@ -174,6 +206,7 @@ public final class TransferSources {
       source.watermark = lastPosition;
       source.issuerId = header.issuer().id();
     }
+    source.recordEpoch(header.sourceEpoch());
     writeRow(runtime.range.start(), source);
   }
 
@@ -181,6 +214,7 @@ public final class TransferSources {
   public void fenceEarlierEpochs(Source source, QueryWatermark query) {
     source.minEpoch = query.getSourceEpoch();
     source.minEpochLeaderId = query.getSourceLeaderId();
+    source.recordEpoch(query.getSourceEpoch());
     writeRow(runtime.range.start(), source);
   }
 
@@ -210,6 +244,7 @@ public final class TransferSources {
     source.issuerId = watermark.getIssuerId();
     source.completedBelow = watermark.getCompletedBelow();
     source.minEpoch = watermark.getMinEpoch();
+    source.generation = watermark.getGeneration();
     source.minEpochLeaderId = watermark.getMinEpochLeaderId();
   }
 
@@ -221,6 +256,7 @@ public final class TransferSources {
             .setIssuerId(source.issuerId)
             .setCompletedBelow(source.completedBelow)
             .setMinEpoch(source.minEpoch)
+            .setGeneration(source.generation)
             .setMinEpochLeaderId(source.minEpochLeaderId)
             .build();
     runtime.store.put(

@@ -282,7 +282,7 @@ final class TransferStream {
             return;
           }
           if (response.hasFailure()) {
-            outbox.reportRollbackIfFenced(response.getFailure());
+            outbox.reportRollbackIfFenced(response.getFailure(), header.sourceEpoch());
             onTransferFailed();
           } else if (response.getTransfer().getBelowWatermark()) {
             onTransferBelowWatermark(response.getTransfer());

@@ -72,6 +72,8 @@ public final class QueueRowRewriter implements RowRewriter {
         .setSecretLow(parameters.secretLow())
         .clearMinCatalogVersion()
         .clearRollbackEvidence()
+        .clearRetiredVersion()
+        .clearMinSourceGeneration()
         .build();
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.queue.runtime;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.rows.ShardRowOrBuilder;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,13 @@ public final class ShardMetadata {
   /** Returns the key of the row of the shard that starts at {@code startKey}. */
   public static RowKey getRowKey(long startKey) {
     return RowKey.of(Tables.SHARD, startKey);
+  }
+
+  /**
+   * Returns whether {@code routeKey}, of the shard with {@code row}, may have been a retired one's.
+   */
+  public static boolean mayBeAbsorbed(ShardRowOrBuilder row, long routeKey) {
+    return row.hasMerges() && routeKey >= row.getMerges().getFirstKey();
   }
 
   /** Returns the mutable row. A change is stored with the next batch. */

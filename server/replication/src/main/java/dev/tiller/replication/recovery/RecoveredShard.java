@@ -285,7 +285,7 @@ public final class RecoveredShard {
       Entry entry = unappliedEntries.removeFirst();
       unappliedBytes -= entry.getSizeBytes();
       if (entry.hasPayload()) {
-        if (new MutationDecoder().reset(entry.payload()).getSplit() != null) {
+        if (new MutationDecoder().reset(entry.payload()).getRangeChange() != null) {
           stopApplying();
           return;
         }

@@ -81,7 +81,9 @@ public final class StoppedBroker implements AutoCloseable {
     long lastIndex = shard.getRaftState().describeState(checkpoint, Long.MAX_VALUE).getIndex();
     StoppedRows rows =
         new StoppedRows(
-            new ListReader(store, new ValueReader(wal, () -> {})), replay.memory.getHashSeed());
+            new ListReader(store, new ValueReader(wal, () -> {})),
+            requireNonNull(shard.getCheckpoint()).getRange().getEndKey(),
+            replay.memory.getHashSeed());
     for (long index = checkpoint.getIndex() + 1; index <= lastIndex; index++) {
       rows.applyEntry(readEntry(shard, index));
     }
@@ -102,6 +104,7 @@ public final class StoppedBroker implements AutoCloseable {
     return new StoppedReplica(
         shard.getShardId(),
         Records.toKeyRange(checkpoint.getRange()),
+        checkpoint.getRangeVersion(),
         shard.getRaftState().describeState(applied, committedIndex),
         last,
         shard.getHardState().getLostRecords() || shard.isMarkedEmpty() || replay.isEndUnconfirmed,

@@ -6,7 +6,7 @@ import dev.tiller.shard.KeyRange;
 /**
  * Describes the log of a replica on a {@link StoppedBroker}.
  *
- * @param range that of its checkpoint; later entries may split it
+ * @param range that of its checkpoint; later entries may split or extend it
  * @param committed the state after the last entry that is known to be committed
  * @param last the state after the last entry
  * @param mayLackAcknowledgedEntries its WAL was damaged, or it was being rebuilt on an empty disk
@@ -14,6 +14,7 @@ import dev.tiller.shard.KeyRange;
 public record StoppedReplica(
     int shardId,
     KeyRange range,
+    long rangeVersion,
     SnapshotMetadata committed,
     SnapshotMetadata last,
     boolean mayLackAcknowledgedEntries,

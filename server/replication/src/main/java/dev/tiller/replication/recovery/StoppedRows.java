@@ -1,6 +1,7 @@
 package dev.tiller.replication.recovery;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
 import dev.tiller.raft.Entry;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.BufferStack;
@@ -9,8 +10,13 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
+import dev.tiller.shard.mutation.Merge;
+import dev.tiller.shard.mutation.RangeChange;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.mutation.Split;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointReader;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -26,11 +32,15 @@ public final class StoppedRows {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final CheckpointReader store;
+  private final long storedEndKey;
   private final BufferStack buffers;
   private final CommittedEntryBuffer entries;
   private final List<Split> splits = new ArrayList<>();
 
-  StoppedRows(CheckpointReader store, long hashSeed) {
+  private @Nullable Merge lastMerge;
+
+  StoppedRows(CheckpointReader store, long storedEndKey, long hashSeed) {
+    this.storedEndKey = storedEndKey;
     this.store = store;
     BufferMemory memory = new BufferMemory(hashSeed);
     buffers = new BufferStack(memory);
@@ -42,8 +52,22 @@ public final class StoppedRows {
     return splits;
   }
 
+  /** Returns the last merge after the checkpoint, or null. */
+  public @Nullable Merge getLastMerge() {
+    return lastMerge;
+  }
+
   /** Returns a table's rows in key order. Its iterators throw {@code CorruptionException}. */
   public Iterable<Row> scanTable(int table, KeyRange range) {
+    // In an absorbed range, the store may still have the rows of a retired replica.
+    return Iterables.filter(
+        scanStoreAndBuffers(table, range),
+        row ->
+            row.key().routeKey() < storedEndKey
+                || buffers.findRow(SharedBuffer.wrap(RowKeys.encodeToArray(row.key()))) != null);
+  }
+
+  private Iterable<Row> scanStoreAndBuffers(int table, KeyRange range) {
     RowKey endKey = RowKey.of(table, range.end());
     return () ->
         new AbstractIterator<>() {
@@ -64,11 +88,16 @@ public final class StoppedRows {
 
   void applyEntry(Entry entry) {
     if (entry.hasPayload()) {
-      Split split = entries.addEntry(entry.index(), entry.payload(), 0);
+      RangeChange change = entries.addEntry(entry.index(), entry.payload(), 0);
       entries.applyEntries();
       entries.discardEntries();
-      if (split != null) {
+      if (change instanceof Split split) {
         splits.add(split);
+      } else if (change instanceof Merge merge) {
+        if (!splits.isEmpty()) {
+          throw new CorruptionException("its checkpoint precedes a split whose parts were merged");
+        }
+        lastMerge = merge;
       }
     }
   }

@@ -2,7 +2,7 @@ package dev.tiller.replication.rows;
 
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
-import dev.tiller.shard.mutation.Split;
+import dev.tiller.shard.mutation.RangeChange;
 import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -53,16 +53,16 @@ public final class CommittedEntryBuffer {
   }
 
   /** Adds an entry whose values are all copied. */
-  public @Nullable Split addEntry(long index, SharedBuffer payload, long time) {
+  public @Nullable RangeChange addEntry(long index, SharedBuffer payload, long time) {
     return addEntry(index, payload, PayloadLocation.UNKNOWN, time);
   }
 
   /**
-   * Retains the payload of the next committed entry that has one, and returns its split.
+   * Retains the payload of the next committed entry that has one, and returns its split or merge.
    *
    * @param time in any unit that never decreases
    */
-  public @Nullable Split addEntry(
+  public @Nullable RangeChange addEntry(
       long index, SharedBuffer payload, PayloadLocation location, long time) {
     boolean changesLists = false;
     long firstPosition = marks.getNextPosition();
@@ -78,7 +78,12 @@ public final class CommittedEntryBuffer {
     entriesByIndex.put(index, entry);
     unappliedEntries.add(entry);
     memory.addHeldBytes(payload.retainAndCharge() + entry.getOverheadBytes());
-    return decoder.getSplit();
+    return decoder.getRangeChange();
+  }
+
+  /** Returns the split or merge of an entry that has not been added. */
+  public @Nullable RangeChange readRangeChange(SharedBuffer payload) {
+    return decoder.reset(payload).getRangeChange();
   }
 
   /** Returns the number of the cut that precedes an entry, or 0. */

@@ -51,7 +51,7 @@ final class PayloadCompactor {
     }
     decoder.reset(payload);
     int splitOffset =
-        MutationEncoder.writeMarkers(writer, decoder.getCutNumber(), decoder.getSplit());
+        MutationEncoder.writeMarkers(writer, decoder.getCutNumber(), decoder.getRangeChange());
     for (int index = 0; decoder.readMutation(); index++) {
       boolean isOmitted = omissions.get(index);
       MutationEncoder.writeDescriptor(

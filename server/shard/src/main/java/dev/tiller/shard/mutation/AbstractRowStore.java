@@ -56,6 +56,11 @@ public abstract class AbstractRowStore implements RowStore {
   }
 
   @Override
+  public final long getLastBatchOfTable(int table) {
+    return batches.getLastBatchOfTable(table);
+  }
+
+  @Override
   public final CutClock getCutClock() {
     return cutClock;
   }

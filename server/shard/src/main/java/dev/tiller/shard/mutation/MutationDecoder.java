@@ -33,7 +33,7 @@ public final class MutationDecoder {
   private int descriptorOffset;
   private int descriptorEndOffset;
   private boolean isFormat1;
-  private @Nullable Split split;
+  private @Nullable RangeChange rangeChange;
   private long cutNumber;
 
   /**
@@ -53,7 +53,7 @@ public final class MutationDecoder {
     isFormat1 = entryType != MutationEncoder.ENTRY;
     distance = 0;
     cutNumber = 0;
-    split =
+    rangeChange =
         switch (entryType) {
           case MutationEncoder.ENTRY -> locateDescriptors(payload);
           case FORMAT_1_ENTRY -> null;
@@ -70,7 +70,12 @@ public final class MutationDecoder {
 
   /** Returns the split that follows the mutations, if any. */
   public @Nullable Split getSplit() {
-    return split;
+    return rangeChange instanceof Split split ? split : null;
+  }
+
+  /** Returns the split or merge that follows the mutations, if any. */
+  public @Nullable RangeChange getRangeChange() {
+    return rangeChange;
   }
 
   /** Returns the number of the cut that precedes the mutations, or 0. */
@@ -176,8 +181,8 @@ public final class MutationDecoder {
     descriptorOffset += UNPACKED_BYTES;
   }
 
-  /** Finds the keys and values and the descriptors, and returns the split between them. */
-  private @Nullable Split locateDescriptors(SharedBuffer payload) {
+  /** Finds the keys and values and the descriptors, and returns the change between them. */
+  private @Nullable RangeChange locateDescriptors(SharedBuffer payload) {
     data.skipBytes(data.getRemainingBytes() - Integer.BYTES);
     descriptorEndOffset = data.getPosition();
     int splitOffset = data.readInt();
@@ -190,10 +195,15 @@ public final class MutationDecoder {
       cutNumber = data.readLong();
       keyCount = data.readUnsignedByte();
     }
-    Split foundSplit = keyCount == 0 ? null : readSplit(keyCount);
+    RangeChange change =
+        switch (keyCount) {
+          case 0 -> null;
+          case MutationEncoder.MERGE_MARKER -> new Merge(data.readLong(), data.readLong());
+          default -> readSplit(keyCount);
+        };
     descriptorOffset = data.getPosition();
     data.reset(payload, 1, splitOffset - 1);
-    return foundSplit;
+    return change;
   }
 
   private Split readSplit(int keyCount) {

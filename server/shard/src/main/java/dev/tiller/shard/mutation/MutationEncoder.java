@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * cancel mutations without reading their keys and values.
  *
  * <pre>
- * payload    = ENTRY:1 (key value)* cut? split descriptor* splitOffset:4
+ * payload    = ENTRY:1 (key value)* cut? (split | merge) descriptor* splitOffset:4
  * cut        = CUT_MARKER:1 cutNumber:8
  * split      = keyCount:1 (firstChildShardId:4 splitKey:8*)?
+ * merge      = MERGE_MARKER:1 endKey:8 rangeVersion:8
  * descriptor = packedFields:5 | 0:1 type:1 keyLength:2 valueLength:4 distance:4
  * </pre>
  *
@@ -25,6 +26,8 @@ public final class MutationEncoder {
 
   /** No split has this many keys. */
   static final int CUT_MARKER = 0xff;
+
+  static final int MERGE_MARKER = 0xfe;
 
   static final int PACKED_BYTES = 5;
   static final int UNPACKED_BYTES = 12;
@@ -40,18 +43,23 @@ public final class MutationEncoder {
   }
 
   /** Ends the keys and values, and returns the offset for {@link #finishPayload}. */
-  public static int writeMarkers(BufferWriter writer, long cutNumber, @Nullable Split split) {
+  public static int writeMarkers(
+      BufferWriter writer, long cutNumber, @Nullable RangeChange change) {
     int splitOffset = writer.getPosition();
     if (cutNumber != 0) {
       writer.writeByte(CUT_MARKER);
       writer.writeLong(cutNumber);
     }
-    if (split == null) {
-      writer.writeByte(0);
-    } else {
+    if (change instanceof Split split) {
       writer.writeByte(split.splitKeys().size());
       writer.writeInt(split.firstChildShardId());
       split.splitKeys().forEach(writer::writeLong);
+    } else if (change instanceof Merge merge) {
+      writer.writeByte(MERGE_MARKER);
+      writer.writeLong(merge.endKey());
+      writer.writeLong(merge.rangeVersion());
+    } else {
+      writer.writeByte(0);
     }
     return splitOffset;
   }

@@ -116,16 +116,16 @@ public final class RecentBatches {
   }
 
   /** Opens the next batch. Returns the payload, which is borrowed until its batch is released. */
-  public SharedBuffer sealBatch(@Nullable Split split) {
-    return sealBatch(split, 0);
+  public SharedBuffer sealBatch(@Nullable RangeChange change) {
+    return sealBatch(change, 0);
   }
 
   /** Does the same for a batch that follows the cut {@code cutNumber}, unless that is 0. */
-  public SharedBuffer sealBatch(@Nullable Split split, long cutNumber) {
+  public SharedBuffer sealBatch(@Nullable RangeChange change, long cutNumber) {
     checkState(keyOffset == NO_OFFSET, "the last row has not ended");
     beginPayloadIfEmpty();
     reservedBytes = 0;
-    int splitOffset = MutationEncoder.writeMarkers(writer, cutNumber, split);
+    int splitOffset = MutationEncoder.writeMarkers(writer, cutNumber, change);
     long endPosition = index.getNextPosition();
     index.linkRecords();
     for (long position = firstOpenPosition; position < endPosition; position += candidates.length) {

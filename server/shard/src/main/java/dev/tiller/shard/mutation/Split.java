@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * Starts a new shard at each of {@code splitKeys}, after an entry's mutations. The children have
  * consecutive IDs in the order of their ranges.
  */
-public record Split(int firstChildShardId, List<Long> splitKeys) {
+public record Split(int firstChildShardId, List<Long> splitKeys) implements RangeChange {
   /** Returns whether there are at least two parts of {@code range}, and none is empty. */
   public boolean dividesRange(KeyRange range) {
     return !splitKeys.isEmpty()

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param operationCount the sum over every service that this replica has run since it started
  * @param waitingSendCount on a leader: the messages that wait for admission, here or in producers
  * @param approximateBytes the size of the rows, some seconds old
+ * @param rangeVersion that of the last merge into the shard or an ancestor, or 0
  */
 public record ReplicaStatus(
     int shardId,
@@ -35,7 +36,8 @@ public record ReplicaStatus(
     List<AwaitedBroker> awaitedBrokers,
     long operationCount,
     long waitingSendCount,
-    long approximateBytes) {
+    long approximateBytes,
+    long rangeVersion) {
 
   /** A replica's part in its shard. */
   public enum Role {

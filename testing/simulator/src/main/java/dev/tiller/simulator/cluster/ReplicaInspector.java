@@ -3,6 +3,7 @@ package dev.tiller.simulator.cluster;
 import com.google.protobuf.ByteString;
 import dev.tiller.broker.Broker;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.replica.ReplicaStatus;
@@ -170,6 +171,21 @@ public final class ReplicaInspector {
         broker.getReplicaHost().getReplicaManager().listReplicas();
     scheduler.runForMs(1);
     return replicas.getNow(null);
+  }
+
+  /** Returns the keys of a table's checkpointed rows on {@code machine}. */
+  public static List<RowKey> listRowKeys(SimulatedBroker machine, int table) {
+    return machine
+        .getStoredRows()
+        .scan(
+            RowKeys.encodeBound(table, 0),
+            RowKeys.encodeBound(table, RouteKeys.END_KEY),
+            Integer.MAX_VALUE,
+            Long.MAX_VALUE)
+        .rows()
+        .stream()
+        .map(row -> RowKeys.decodeKey(row.key()))
+        .toList();
   }
 
   private @Nullable String findDifference() {

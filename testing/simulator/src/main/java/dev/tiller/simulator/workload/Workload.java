@@ -80,6 +80,9 @@ public final class Workload {
     startSometimes(
         () -> new TopicActor(traffic, monitor, createOperatorClient(), client.getAdminClient()));
     startSometimes(() -> new TimerActor(cluster, traffic));
+    startSometimes(() -> new MergeActor(traffic, createOperatorClient()));
+    
+
     startSometimes(() -> new QuotaActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new DeliveryRateActor(traffic, createOperatorClient()));

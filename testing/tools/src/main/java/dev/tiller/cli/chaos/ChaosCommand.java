@@ -44,7 +44,7 @@ public final class ChaosCommand implements Callable<Integer> {
       defaultValue = "all",
       description =
           "Any of kill, pause, partition, power-loss, wipe, rollback, corrupt, corrupt-shards,"
-              + " disk-full, slow-disk, sync-failure, split, move and controller-failover; or all"
+              + " disk-full, slow-disk, sync-failure, split, merge, move and controller-failover; or all"
               + " (the default) or none.")
   private List<String> faultNames;
 

@@ -38,6 +38,8 @@ public record ChaosRun(
   /** Small enough that checkpoints, segment reuse and snapshots happen in most episodes. */
   private static final Map<String, String> BROKER_SETTINGS =
       Map.of(
+          "control.planner.merge-delay-ms",
+          "500",
           "replication.checkpoints.wal-bytes",
           Integer.toString(128 << 20),
           "replication.checkpoints.interval-ms",

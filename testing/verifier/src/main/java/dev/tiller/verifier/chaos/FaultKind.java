@@ -20,6 +20,7 @@ public enum FaultKind {
   SLOW_DISK,
   SYNC_FAILURE,
   SPLIT,
+  MERGE,
   MOVE,
   CONTROLLER_FAILOVER;
 

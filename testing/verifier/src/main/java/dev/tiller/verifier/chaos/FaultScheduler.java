@@ -60,6 +60,7 @@ final class FaultScheduler {
       case CORRUPT -> new DiskDamage(selector).corruptFiles();
       case CORRUPT_SHARDS -> new ShardDamage(selector, admin).corruptShards();
       case SPLIT -> new TopologyFaults(selector, admin).splitShard();
+      case MERGE -> new TopologyFaults(selector, admin).startMerge();
       case MOVE -> new TopologyFaults(selector, admin).moveShard();
       case CONTROLLER_FAILOVER -> new TopologyFaults(selector, admin).killControllerLeader();
     };

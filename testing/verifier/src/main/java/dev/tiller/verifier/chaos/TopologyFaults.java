@@ -3,6 +3,10 @@ package dev.tiller.verifier.chaos;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.ClusterStatus.Shard;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.verifier.Waiting;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -11,6 +15,8 @@ import java.util.List;
  */
 final class TopologyFaults {
   private static final int CONTROLLER_SHARD_ID = 0;
+  private static final String MERGED_QUEUE = "chaos-merged";
+  private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(3);
 
   private final BrokerSelector selector;
   private final AdminClient admin;
@@ -31,6 +37,25 @@ final class TopologyFaults {
     int partCount = selector.drawElement(List.of(2, 3, 5));
     admin.splitShardIntoParts(shard.shardId(), partCount).join();
     return ActiveFault.withoutUndo("shard " + shard.shardId() + " into " + partCount + " parts");
+  }
+
+  /** Leaves empty shards behind, which merge during the following faults. */
+  ActiveFault startMerge() {
+    int queueId = admin.putQueue(MERGED_QUEUE, QueueOptions.DEFAULT).join().id();
+    for (int hash : List.of(1 << 30, 1 << 31)) {
+      long splitKey = RouteKeys.ofHash(queueId, hash);
+      admin.splitShard(findShard(splitKey).shardId(), splitKey).join();
+      Waiting.waitUntil(() -> findShard(splitKey).startKey() == splitKey, SPLIT_TIMEOUT);
+    }
+    admin.deleteQueue(MERGED_QUEUE, queueId).join();
+    return ActiveFault.withoutUndo("the shards of queue ID " + queueId);
+  }
+
+  private Shard findShard(long routeKey) {
+    return admin.getClusterStatus(true).join().shards().stream()
+        .filter(shard -> shard.startKey() <= routeKey && routeKey < shard.endKey())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Moves a replica, or only the leadership if every broker has a replica of the shard. */

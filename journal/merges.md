@@ -1,0 +1,34 @@
+# Merging empty shards, and trimming watermarks
+
+## Problem
+
+Shards never merged. Those of deleted queues counted towards the limit at which splitting stops: on three brokers, the twelfth queue with an expected
+rate was no longer split. Watermarks grow with the square of the shards, 2.25 million pairs at 3,000 by calculation, and were never deleted.
+`docs/internals/merges.md` has the design.
+
+## Options
+
+Compared by reasoning; only the last was built.
+
+| Option | Objection |
+|---|---|
+| Merge any two shards, as CockroachDB and TiKV do | Their replicas must share brokers first, and two sets of watermarks, issuers and secrets must become one. |
+| Drop the shards inside a deleted queue, and leave a hole | The last part also has the keys up to the next boundary, so one shard per queue stays. |
+| Drop that part too, and never use its keys again | The key space shrinks with every deletion. |
+| Replace adjacent empty shards by a newly bootstrapped one | One stays per run, and a second way to create a group needs its own restart rule. |
+| **The predecessor extends its range over empty shards** | Chosen. |
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When are the retired replicas deleted? | Each broker deletes them when it is about to apply the merge. | Before the merge, by the controller: a returning broker needs the local rule anyway. |
+| How does a destination know that a watermark is obsolete? | All sources drain and start a new generation of epochs. That also deletes the rows of living pairs that are idle. | By the catalog's start keys: it may lack a new part, and a delayed transfer would be stored twice. |
+| What is a generation? | The epoch's high 32 bits. | The retired shard's epoch as a floor: a living shard with a higher epoch may have a duplicate in flight. |
+| Clients of protocol 3, whose tables never drop a shard | No merge while one is connected, or for 10 minutes after. | Serving a retired ID as an alias: a worker would subscribe twice to one shard, and replace itself. |
+
+A client of protocol 3 that reaches no broker for 10 minutes, during which a merge happens, must be restarted before it can use a new queue of that range.
+
+## What went wrong
+
+- The poll for emptiness first wrote a log entry. A shard that stays for one producer name was then never idle, and 4 of 90 seeds could not compare its replicas.
+- A split's key can be the end of its queue, and a split writes a row of counts for whatever ID follows. Such rows do not count as content.
+- A ranking with an old routing table asked the merged shard twice, and counted its new queues twice. That was found by reading.
