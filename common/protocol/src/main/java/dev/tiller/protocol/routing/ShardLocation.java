@@ -15,7 +15,7 @@ public final class ShardLocation {
   private long rangeVersion;
   private List<Integer> replicaIds = List.of();
   private int targetId;
-  private boolean targetConfirmed;
+  private boolean targetConfirmed; private long nextRefreshMs = Long.MIN_VALUE;
 
   ShardLocation(ShardRoute route) {
     shardId = route.getShardId();
@@ -70,6 +70,15 @@ public final class ShardLocation {
     } else if (targetId == 0) {
       rotateTarget();
     }
+  }
+
+  /** Limits the refreshes of each shard by itself, since many shards can split at once. */
+  boolean tryStartRefresh(long nowMs, long intervalMs) {
+    if (nowMs < nextRefreshMs) {
+      return false;
+    }
+    nextRefreshMs = nowMs + intervalMs;
+    return true;
   }
 
   void limitEndKey(long maxEndKey) {

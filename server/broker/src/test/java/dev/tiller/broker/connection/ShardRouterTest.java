@@ -79,15 +79,14 @@ class ShardRouterTest {
   }
 
   @Test
-  void splitRefreshesOnlyTheRangeOfItsShard() {
+  void eachSplitRefreshesOnlyTheRangeOfItsShardAtOnce() {
     ShardRouter router = createConnectedRouter();
-    refusalCode = FailureCode.WRONG_SHARD;
-    router.sendToKey(2, Request.newBuilder(), response -> {});
+    refusalCode = FailureCode.WRONG_SHARD; List.of(2, 2, 3).forEach(key -> router.sendToKey(key, Request.newBuilder(), response -> {}));
     loop.runUntilIdle();
 
     assertThat(refreshes)
         .flatExtracting(call -> call.getRequest().getGetRouting().getRangesList())
-        .containsExactly(RouteKeyRange.newBuilder().setStartKey(2).setEndKey(3).build());
+        .extracting(range -> List.of(range.getStartKey(), range.getEndKey())).containsExactly(List.of(2L, 3L), List.of(3L, 4L));
   }
 
   private ShardRouter createConnectedRouter() {

@@ -81,7 +81,6 @@ public final class Workload {
         () -> new TopicActor(traffic, monitor, createOperatorClient(), client.getAdminClient()));
     startSometimes(() -> new TimerActor(cluster, traffic));
     startSometimes(() -> new MergeActor(traffic, createOperatorClient()));
-    
 
     startSometimes(() -> new QuotaActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));
