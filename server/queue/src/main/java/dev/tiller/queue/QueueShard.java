@@ -1,6 +1,5 @@
 package dev.tiller.queue;
 
-import dev.tiller.shard.mutation.Merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;

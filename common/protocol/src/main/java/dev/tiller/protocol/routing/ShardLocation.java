@@ -15,7 +15,8 @@ public final class ShardLocation {
   private long rangeVersion;
   private List<Integer> replicaIds = List.of();
   private int targetId;
-  private boolean targetConfirmed; private long nextRefreshMs = Long.MIN_VALUE;
+  private boolean targetConfirmed;
+  private long nextRefreshMs = Long.MIN_VALUE;
 
   ShardLocation(ShardRoute route) {
     shardId = route.getShardId();

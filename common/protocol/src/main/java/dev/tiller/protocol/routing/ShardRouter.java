@@ -262,7 +262,8 @@ public final class ShardRouter {
       case WRONG_SHARD -> {
         // The broker that split the shard is the first to know its parts. Every caller of the
         // shard arrives here at once, so each asks only for the range that it took for the shard's.
-        if (shard.tryStartRefresh(loop.getMonotonicMs(), getSettings().maxRetryDelayMs())) { requestRouting(address, GetRouting.newBuilder().addRanges(shard.getRange()));
+        if (shard.tryStartRefresh(loop.getMonotonicMs(), getSettings().maxRetryDelayMs())) {
+          requestRouting(address, GetRouting.newBuilder().addRanges(shard.getRange()));
         }
       }
       default -> {
@@ -324,9 +325,12 @@ public final class ShardRouter {
   }
 
   private void refreshRoutingFrom(String address, GetRouting.Builder request) {
-    nextRefreshMs = loop.getMonotonicMs() + getSettings().maxRetryDelayMs(); requestRouting(address, request); }
+    nextRefreshMs = loop.getMonotonicMs() + getSettings().maxRetryDelayMs();
+    requestRouting(address, request);
+  }
 
-private void requestRouting(String address, GetRouting.Builder request) { pool.send(address, Request.newBuilder().setGetRouting(request), this::onRoutingResponse);
+  private void requestRouting(String address, GetRouting.Builder request) {
+    pool.send(address, Request.newBuilder().setGetRouting(request), this::onRoutingResponse);
   }
 
   private void onRoutingResponse(Response response) {

@@ -10,7 +10,6 @@ import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.LookupQueue;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.RouteKeyRange;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.InMemoryNetwork;
@@ -81,12 +80,14 @@ class ShardRouterTest {
   @Test
   void eachSplitRefreshesOnlyTheRangeOfItsShardAtOnce() {
     ShardRouter router = createConnectedRouter();
-    refusalCode = FailureCode.WRONG_SHARD; List.of(2, 2, 3).forEach(key -> router.sendToKey(key, Request.newBuilder(), response -> {}));
+    refusalCode = FailureCode.WRONG_SHARD;
+    List.of(2, 2, 3).forEach(key -> router.sendToKey(key, Request.newBuilder(), response -> {}));
     loop.runUntilIdle();
 
     assertThat(refreshes)
         .flatExtracting(call -> call.getRequest().getGetRouting().getRangesList())
-        .extracting(range -> List.of(range.getStartKey(), range.getEndKey())).containsExactly(List.of(2L, 3L), List.of(3L, 4L));
+        .extracting(range -> List.of(range.getStartKey(), range.getEndKey()))
+        .containsExactly(List.of(2L, 3L), List.of(3L, 4L));
   }
 
   private ShardRouter createConnectedRouter() {

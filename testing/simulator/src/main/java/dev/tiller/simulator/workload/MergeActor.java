@@ -2,6 +2,7 @@ package dev.tiller.simulator.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.LowLevelClient;
@@ -9,6 +10,7 @@ import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.protocol.RouteKeys;
@@ -165,10 +167,27 @@ final class MergeActor implements DrainedActor {
                       client.send(session.id(), session.epoch(), session.nextSequence(), messages);
               return send.get()
                   .thenRun(() -> expectMessages(messages.subList(0, 1)))
-                  .thenCompose(unused -> send.get())
+                  .thenCompose(
+                      unused -> // The name must keep its shard from merging meanwhile.
+                      pollShardAt(
+                              tailKey,
+                              shard -> shard.startKey() != tailKey,
+                              scheduler.drawValue(0, 0, MAX_POLL_COUNT)))
+                  .thenCompose(
+                      unused ->
+                          send.get()
+                              .whenComplete((receipts, failure) -> checkResend(name, failure)))
                   .thenCompose(
                       unused -> admin.getProducerAdmin().deleteProducer(name, session.epoch()));
             });
+  }
+
+  private void checkResend(String name, @Nullable Throwable failure) {
+    if (failure != null
+        && Throwables.getRootCause(failure) instanceof TillerException exception
+        && exception.getCode() == ErrorCode.SESSION_EXPIRED) {
+      scheduler.reportViolation("P2: producer " + name + " has lost its session");
+    }
   }
 
   private CompletableFuture<?> commitMessages(String queue) {
