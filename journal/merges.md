@@ -30,5 +30,7 @@ A client of protocol 3 that reaches no broker for 10 minutes, during which a mer
 ## What went wrong
 
 - The poll for emptiness first wrote a log entry. A shard that stays for one producer name was then never idle, and 4 of 90 seeds could not compare its replicas.
+- **A merged shard stored an output twice,** in 1 of 800 seeds. The deletion of the retired replica had been submitted but not written, so the next service read
+  that shard's watermarks in place of its own. A merge now waits for the checkpoint writer, which the leader does before it stops serving.
 - A split's key can be the end of its queue, and a split writes a row of counts for whatever ID follows. Such rows do not count as content.
 - A ranking with an old routing table asked the merged shard twice, and counted its new queues twice. That was found by reading.

@@ -292,7 +292,10 @@ final class LeaderRowStore extends AbstractRowStore {
 
   @Override
   public boolean tryExtendRange(long endKey, long rangeVersion) {
-    merge = tryRestartService() ? new Merge(endKey, rangeVersion) : null;
+    Merge requested = new Merge(endKey, rangeVersion);
+    // The service keeps running while the retired replicas are deleted.
+    merge =
+        replica.rangeChangeGate.prepareMerge(requested) && tryRestartService() ? requested : null;
     return merge != null;
   }
 

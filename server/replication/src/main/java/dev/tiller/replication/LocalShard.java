@@ -42,6 +42,9 @@ final class LocalShard {
   private final SnapshotReceiver snapshotReceiver;
   private @Nullable Replica replica;
 
+  /** Keeps the other replicas of a retired shard from creating this one again. */
+  private boolean isRetired;
+
   /** That of the last replica that was stopped, which its successor continues. */
   private ProcessClaim claim;
 
@@ -289,6 +292,7 @@ final class LocalShard {
       log.addHardState(batch);
       host.storage.getWriter().writeBatch(batch);
     }
+    isRetired = membershipIndex == ReplicaManager.RETIRED_INDEX;
     host.directory.publishRemoval(shardId);
     host.metrics.removals.increment();
     LOG.info("Removed the replica of shard {}", shardId);
@@ -304,7 +308,7 @@ final class LocalShard {
   }
 
   void onRaftMessage(RaftMessage message) {
-    if (!hasRows() && isBeforeExclusion(message.body())) {
+    if (!hasRows() && (isRetired || isBeforeExclusion(message.body()))) {
       return;
     }
     if (isAwaitingCreation()) {

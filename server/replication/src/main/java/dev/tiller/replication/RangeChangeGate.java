@@ -25,6 +25,9 @@ final class RangeChangeGate implements Predicate<Entry> {
   private final Runnable onOvertaken;
   private boolean hasActedInTick;
 
+  /** The store no longer has the rows of the ranges that were freed up to this count. */
+  private long deletedReleaseCount;
+
   /**
    * Creates a gate that calls its actions in later tasks of {@code loop}.
    *
@@ -46,7 +49,9 @@ final class RangeChangeGate implements Predicate<Entry> {
   public boolean test(Entry entry) {
     RangeChange change =
         entry.hasPayload() ? rows.committedEntries.readRangeChange(entry.payload()) : null;
-    if (change instanceof Merge merge && !directory.extendRange(rows.getRange(), merge.endKey())) {
+    if (change instanceof Merge merge
+        && !directory.extendRangeIfFreeSince(
+            rows.getRange(), merge.endKey(), deletedReleaseCount)) {
       runOncePerTick(() -> removeRetiredReplicas(merge));
       return false;
     }
@@ -56,6 +61,17 @@ final class RangeChangeGate implements Predicate<Entry> {
       return false;
     }
     return true;
+  }
+
+  /**
+   * Returns whether this replica could apply {@code merge} at once, and otherwise prepares that.
+   */
+  boolean prepareMerge(Merge merge) {
+    boolean isFree = directory.isFreeSince(getAbsorbedRange(merge), deletedReleaseCount);
+    if (!isFree) {
+      runOncePerTick(() -> removeRetiredReplicas(merge));
+    }
+    return isFree;
   }
 
   void onTick() {
@@ -74,18 +90,30 @@ final class RangeChangeGate implements Predicate<Entry> {
     }
   }
 
+  private KeyRange getAbsorbedRange(Merge merge) {
+    return new KeyRange(rows.getRange().end(), merge.endKey());
+  }
+
+  /**
+   * Also waits for the checkpoint writer. Otherwise the next service could read a retired shard's
+   * watermarks in place of its own.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed task halts the broker.
   private void removeRetiredReplicas(Merge merge) {
-    KeyRange absorbedRange = new KeyRange(rows.getRange().end(), merge.endKey());
-    RetiredReplicas.removeReplicas(loop.host.loops, shardId, absorbedRange, merge.rangeVersion())
+    RetiredReplicas.removeReplicas(
+            loop.host.loops, shardId, getAbsorbedRange(merge), merge.rangeVersion())
         .thenAccept(
             hasNewerReplica -> {
-              // The merge may have been applied meanwhile, and that replica be its own child.
-              loop.eventLoop.execute(
-                  () -> {
-                    boolean isHeld = rows.getRangeVersion() < merge.rangeVersion();
-                    (hasNewerReplica && isHeld ? onOvertaken : onRemoved).run();
-                  });
+              long releaseCount = directory.getReleaseCount();
+              Runnable onDeleted = () -> onReplicasDeleted(merge, releaseCount, hasNewerReplica);
+              loop.host.storage.getWriter().submitTask(() -> loop.eventLoop.execute(onDeleted));
             });
+  }
+
+  private void onReplicasDeleted(Merge merge, long releaseCount, boolean hasNewerReplica) {
+    deletedReleaseCount = Math.max(deletedReleaseCount, releaseCount);
+    // If the merge was applied meanwhile, the newer replica is this one's own child.
+    boolean isHeld = rows.getRangeVersion() < merge.rangeVersion();
+    (hasNewerReplica && isHeld ? onOvertaken : onRemoved).run();
   }
 }

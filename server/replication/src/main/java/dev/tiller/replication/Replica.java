@@ -61,7 +61,7 @@ final class Replica {
   final SplitDriver splitDriver;
   final ReplicaRepair repair;
   private final DemotionDriver demotionDriver;
-  private final RangeChangeGate rangeChangeGate;
+  final RangeChangeGate rangeChangeGate;
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;

@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.replica.ReplicaManager;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,7 @@ final class RetiredReplicas {
       if (replica.rows.getRangeVersion() >= rangeVersion) {
         hasNewerReplica = true;
       } else if (heldRange.end() <= range.end()) {
-        replica.shard.removeReplica(Long.MAX_VALUE, Map.of());
+        replica.shard.removeReplica(ReplicaManager.RETIRED_INDEX, Map.of());
       }
     }
     return hasNewerReplica;

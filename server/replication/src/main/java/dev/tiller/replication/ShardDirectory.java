@@ -42,6 +42,9 @@ final class ShardDirectory {
   private final NavigableMap<Long, Long> reservedRanges = new TreeMap<>();
 
   /** Guarded by this object's monitor. */
+  private long releaseCount;
+
+  /** Guarded by this object's monitor. */
   private final Map<Integer, ShardLoad> loadsByShard = new HashMap<>();
 
   /** The load of a shard that the controller has not reported. Guarded by this object's monitor. */
@@ -85,6 +88,26 @@ final class ShardDirectory {
     return true;
   }
 
+  /** Returns how often a range was freed. */
+  synchronized long getReleaseCount() {
+    return releaseCount;
+  }
+
+  /**
+   * Returns whether no part of {@code range} is reserved, or was freed after {@code lastRelease}.
+   */
+  synchronized boolean isFreeSince(KeyRange range, long lastRelease) {
+    Map.Entry<Long, Long> previous = reservedRanges.lowerEntry(range.end());
+    return releaseCount == lastRelease
+        && (previous == null || previous.getValue() <= range.start());
+  }
+
+  /** Does {@link #extendRange} if {@link #isFreeSince} holds for the added route keys. */
+  synchronized boolean extendRangeIfFreeSince(KeyRange range, long endKey, long lastRelease) {
+    return isFreeSince(new KeyRange(range.end(), endKey), lastRelease)
+        && extendRange(range, endKey);
+  }
+
   /** Moves the end of a reserved range up to {@code endKey}, unless that overlaps another. */
   synchronized boolean extendRange(KeyRange range, long endKey) {
     if (!reserveRange(new KeyRange(range.end(), endKey))) {
@@ -110,6 +133,7 @@ final class ShardDirectory {
     if (!reservedRanges.remove(range.start(), range.end())) {
       throw new IllegalStateException(range + " is not reserved");
     }
+    releaseCount++;
   }
 
   /** Replaces a reserved range by {@code parts} of it, and frees any remainder. */

@@ -140,7 +140,8 @@ public interface RowStore {
 
   /**
    * Does {@link #tryRestartService}, and extends the shard's range with that batch. Every shard up
-   * to {@code endKey} must be retired, because brokers delete its replicas.
+   * to {@code endKey} must be retired, because brokers delete its replicas. It also returns false
+   * until this broker has done so.
    */
   default boolean tryExtendRange(long endKey, long rangeVersion) {
     return false;

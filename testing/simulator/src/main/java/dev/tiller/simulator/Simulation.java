@@ -12,7 +12,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,12 +56,9 @@ public final class Simulation {
       if (seed % SHORT_DEMOTION_SEED_INTERVAL == 0) {
         settings.put("replication.raft.demotion-ticks", "4");
       }
-      Map<String, String> settings = new HashMap<>();
+
       settings.put(
           "control.planner.merge-delay-ms", Integer.toString(scheduler.drawValue(100, 400)));
-      if (upgrades) {
-        settings.put("control.initial-feature-level", Integer.toString(FeatureLevel.V3));
-      }
       runAndCheck(
           new SimulatedCluster(scheduler, meters, settings, new ClusterCredential("secret")),
           upgrades);

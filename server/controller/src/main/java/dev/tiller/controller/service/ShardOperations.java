@@ -10,6 +10,7 @@ import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -156,7 +157,7 @@ final class ShardOperations {
         commands.add(
             ReplicaCommand.newBuilder()
                 .setShardId(shardId)
-                .setRemoveAtMembershipIndex(Long.MAX_VALUE)
+                .setRemoveAtMembershipIndex(ReplicaManager.RETIRED_INDEX)
                 .build());
       }
       if (shard == null) {

@@ -50,7 +50,7 @@ public final class ShardAbsorber {
     AbsorbShards request = call.getRequest().getTransfer().getAbsorbShards();
     if (row.getRetiredVersion() != 0
         || !runtime.store.tryExtendRange(request.getNewEndKey(), request.getRangeVersion())) {
-      call.fail(FailureCode.UNAVAILABLE, "shard " + runtime.shardId + " is splitting or retiring");
+      call.fail(FailureCode.UNAVAILABLE, "shard " + runtime.shardId + " cannot merge yet");
       return;
     }
     if (!ShardMetadata.mayBeAbsorbed(row, request.getOldEndKey())) {

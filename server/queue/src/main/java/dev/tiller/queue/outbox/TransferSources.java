@@ -1,5 +1,7 @@
 package dev.tiller.queue.outbox;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.RecordView;
@@ -237,6 +239,10 @@ public final class TransferSources {
   }
 
   private void recoverWatermark(Row row) {
+    checkState(
+        row.key().routeKey() == runtime.range.start(),
+        "watermark %s is not of this shard",
+        row.key());
     WatermarkRow watermark = RowCodec.parseRow(WatermarkRow.parser(), row.value());
     Source source = getSource(Tables.getLeadingNumber(row.key()));
     source.watermark = watermark.getPosition();

@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * leadership, so the caller repeats them until {@link #listReplicas} shows their effect.
  */
 public interface ReplicaManager {
+  /** The membership index with which {@link #removeReplica} deletes a retired shard. */
+  long RETIRED_INDEX = Long.MAX_VALUE;
+
   /** Starts the recovered replicas. Call it once, before any other method. */
   void start(int brokerId);
 

@@ -16,7 +16,7 @@ import java.util.List;
 final class TopologyFaults {
   private static final int CONTROLLER_SHARD_ID = 0;
   private static final String MERGED_QUEUE = "chaos-merged";
-  private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(5);
 
   private final BrokerSelector selector;
   private final AdminClient admin;
@@ -44,11 +44,22 @@ final class TopologyFaults {
     int queueId = admin.putQueue(MERGED_QUEUE, QueueOptions.DEFAULT).join().id();
     for (int hash : List.of(1 << 30, 1 << 31)) {
       long splitKey = RouteKeys.ofHash(queueId, hash);
-      admin.splitShard(findShard(splitKey).shardId(), splitKey).join();
-      Waiting.waitUntil(() -> findShard(splitKey).startKey() == splitKey, SPLIT_TIMEOUT);
+      Waiting.waitUntil(() -> trySplitAt(splitKey), SPLIT_TIMEOUT);
     }
     admin.deleteQueue(MERGED_QUEUE, queueId).join();
     return ActiveFault.withoutUndo("the shards of queue ID " + queueId);
+  }
+
+  /**
+   * Returns whether a shard starts at the key, and otherwise asks for a split, which may be
+   * refused.
+   */
+  private boolean trySplitAt(long splitKey) {
+    Shard shard = findShard(splitKey);
+    if (shard.startKey() != splitKey) {
+      admin.splitShard(shard.shardId(), splitKey).exceptionally(failure -> null).join();
+    }
+    return shard.startKey() == splitKey;
   }
 
   private Shard findShard(long routeKey) {
