@@ -52,6 +52,7 @@ public final class FaultInjector {
   private final SimulatedNetwork network;
   private final Workload workload;
   private final ClusterOperator operator;
+  private final StallMonitor stalls;
   private final List<Fault> enabledFaults;
   private final List<SimulatedProcess> stoppingProcesses = new ArrayList<>();
   private boolean diskDamaged;
@@ -65,6 +66,7 @@ public final class FaultInjector {
     this.network = cluster.getNetwork();
     this.workload = workload;
     operator = new ClusterOperator(cluster, workload);
+    stalls = new StallMonitor(cluster);
     enabledFaults =
         Stream.generate(() -> scheduler.drawElement(List.of(Fault.values())))
             .limit(scheduler.drawValue(3, 6, 12, 48))
@@ -77,6 +79,7 @@ public final class FaultInjector {
    */
   public void injectFaults(int durationMs) {
     network.setTransferListener(new SourceDeposer(cluster)::onTransferSent);
+    stalls.pollReplicas();
     long endMs = scheduler.getNowMs() + durationMs;
     int maxGapMs = scheduler.drawValue(400, 1200, 2500);
     cluster.listBrokers().forEach(broker -> broker.getDisk().takeBackup());
@@ -91,6 +94,7 @@ public final class FaultInjector {
         scheduler.writeTrace(() -> "fault " + fault + " " + broker + " " + faultMs + " ms");
         scheduler.addCount("fault." + fault.name().toLowerCase(Locale.ROOT).replace('_', '-'), 1);
         lastRepairMs = Math.max(lastRepairMs, scheduler.getNowMs() + faultMs);
+        recordImpairment(fault, broker, faultMs);
         injectFault(fault, broker, faultMs);
       }
     }
@@ -101,6 +105,7 @@ public final class FaultInjector {
         () -> "a broker never finished its handover");
     awaitRecovery(lastRepairMs - scheduler.getNowMs());
     injectLastingFault();
+    stalls.stopPolling();
   }
 
   private void awaitRecovery(long remainingFaultMs) {
@@ -162,6 +167,16 @@ public final class FaultInjector {
     diskDamaged |= allowed;
     bitFlipped |= allowed && fault == Fault.BIT_FLIP;
     return allowed;
+  }
+
+  private void recordImpairment(Fault fault, SimulatedBroker broker, int durationMs) {
+    switch (fault) {
+      case SLOW_BROKER, DISK_STALL, READ_STALL, FAILED_FSYNC, FULL_DISK ->
+          stalls.recordImpairment(broker, durationMs);
+      case SLOW_CONNECTS, CONNECTION_RESET, UNRELIABLE_FRAMES ->
+          cluster.listBrokers().forEach(machine -> stalls.recordImpairment(machine, durationMs));
+      default -> {}
+    }
   }
 
   private void injectFault(Fault fault, SimulatedBroker broker, int durationMs) {

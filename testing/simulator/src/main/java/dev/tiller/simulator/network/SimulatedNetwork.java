@@ -41,6 +41,9 @@ public final class SimulatedNetwork implements Network {
     private final boolean loopback;
     private long blockedUntilNanos;
 
+    /** A shorter block does not release the frames that an earlier one holds. */
+    private long maxBlockedUntilNanos;
+
     Path(String sourceHost, String targetHost) {
       this.sourceHost = sourceHost;
       this.targetHost = targetHost;
@@ -94,8 +97,14 @@ public final class SimulatedNetwork implements Network {
 
   /** Holds back what {@code sourceHost} sends to {@code targetHost}. */
   public void blockPath(String sourceHost, String targetHost, long durationMs) {
-    getPath(sourceHost, targetHost).blockedUntilNanos =
-        scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS;
+    Path path = getPath(sourceHost, targetHost);
+    path.blockedUntilNanos = scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS;
+    path.maxBlockedUntilNanos = Math.max(path.maxBlockedUntilNanos, path.blockedUntilNanos);
+  }
+
+  public boolean isPathBlocked(String sourceHost, String targetHost) {
+    return !sourceHost.equals(targetHost)
+        && scheduler.getNowNanos() < getPath(sourceHost, targetHost).maxBlockedUntilNanos;
   }
 
   /** Resets and refuses the connections to {@code host}. Those that it opens keep working. */

@@ -1,0 +1,148 @@
+package dev.tiller.simulator.fault;
+
+import dev.tiller.broker.Broker;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Fails the seed if a shard has no working leader for {@link #MAX_STALL_MS} while a majority of its
+ * voters is healthy and connected.
+ */
+final class StallMonitor {
+  /** Covers the longest election timeout, after a leader has taken 1 s to step down. */
+  private static final int MAX_STALL_MS = 3000;
+
+  private static final int POLL_INTERVAL_MS = 100;
+
+  private record Replica(SimulatedBroker machine, int brokerId, ReplicaStatus status) {}
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Map<SimulatedBroker, Long> impairedUntilMs = new HashMap<>();
+  private final List<Replica> polledReplicas = new ArrayList<>();
+  private Map<Integer, Long> stallStartTimesMs = Map.of();
+  private long pollCount;
+  private boolean isStopped;
+
+  StallMonitor(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.getScheduler();
+  }
+
+  /** Reports a fault that leaves the broker running and connected, such as a slow disk. */
+  void recordImpairment(SimulatedBroker machine, int durationMs) {
+    impairedUntilMs.merge(machine, scheduler.getNowMs() + durationMs, Math::max);
+  }
+
+  void stopPolling() {
+    isStopped = true;
+  }
+
+  /** Checks the replies to the previous poll. A broker that has not replied is not healthy. */
+  void pollReplicas() {
+    if (isStopped) {
+      return;
+    }
+    checkShards();
+    polledReplicas.clear();
+    pollCount++;
+    cluster.listBrokers().forEach(this::pollBroker);
+    scheduler.scheduleAfterMs(POLL_INTERVAL_MS, this::pollReplicas);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A missing reply is an expected outcome.
+  private void pollBroker(SimulatedBroker machine) {
+    Broker broker = machine.findBroker();
+    int brokerId = broker == null ? 0 : broker.getControlAgent().getBrokerId();
+    long pollNumber = pollCount;
+    if (broker != null && brokerId != 0) {
+      broker
+          .getReplicaHost()
+          .getReplicaManager()
+          .listReplicas()
+          .thenAccept(
+              statuses -> {
+                if (pollNumber == pollCount) {
+                  statuses.forEach(
+                      status -> polledReplicas.add(new Replica(machine, brokerId, status)));
+                }
+              });
+    }
+  }
+
+  private void checkShards() {
+    Map<Integer, Long> startTimesMs = new TreeMap<>();
+    polledReplicas.stream()
+        .collect(Collectors.groupingBy(replica -> replica.status().shardId()))
+        .forEach(
+            (shardId, replicas) -> {
+              if (!hasWorkingLeader(replicas) && hasHealthyMajority(replicas)) {
+                long startMs = stallStartTimesMs.getOrDefault(shardId, scheduler.getNowMs());
+                startTimesMs.put(shardId, startMs);
+
+                if (scheduler.getNowMs() - startMs > MAX_STALL_MS) {
+                  scheduler.reportViolation(
+                      "shard %d has had a healthy majority but no working leader since %d ms: %s"
+                          .formatted(shardId, startMs, replicas));
+                }
+              }
+            });
+    stallStartTimesMs = startTimesMs;
+  }
+
+  private boolean hasWorkingLeader(List<Replica> replicas) {
+    return replicas.stream()
+        .filter(replica -> replica.status().role() == ReplicaStatus.Role.LEADER)
+        .anyMatch(
+            leader ->
+                leader.status().stall() != ReplicaStatus.Stall.COMMIT
+                    && isMajority(
+                        leader,
+                        replicas.stream().filter(other -> areConnected(leader, other)).toList()));
+  }
+
+  private boolean hasHealthyMajority(List<Replica> replicas) {
+    List<Replica> healthy = replicas.stream().filter(this::isHealthy).toList();
+    return healthy.stream()
+        .anyMatch(
+            replica ->
+                isMajority(
+                    replica,
+                    healthy.stream()
+                        .filter(other -> areConnected(replica, other))
+                        .filter(
+                            other ->
+                                other.status().membership().equals(replica.status().membership()))
+                        .toList()));
+  }
+
+  private boolean isHealthy(Replica replica) {
+    ReplicaStatus status = replica.status();
+    return impairedUntilMs.getOrDefault(replica.machine(), 0L) <= scheduler.getNowMs()
+        && status.range() != null
+        && status.verified()
+        && !status.damaged()
+        && status.membership().committed();
+  }
+
+  private static boolean isMajority(Replica observer, List<Replica> replicas) {
+    List<Integer> voterIds = observer.status().membership().voterIds();
+    return 2 * replicas.stream().map(Replica::brokerId).filter(voterIds::contains).count()
+        > voterIds.size();
+  }
+
+  private boolean areConnected(Replica first, Replica second) {
+    String firstHost = first.machine().getProcess().getHost();
+    String secondHost = second.machine().getProcess().getHost();
+    return !cluster.getNetwork().isPathBlocked(firstHost, secondHost)
+        && !cluster.getNetwork().isPathBlocked(secondHost, firstHost);
+  }
+}
