@@ -106,7 +106,7 @@ final class HostContext {
   /** Starts the periodic tasks, after every loop's start has been queued. */
   void startBackgroundTasks() {
     checkpoints.start();
-    new LoopBalancer(loops, shardLoops, settings.tickMs()).scheduleSampling();
+    new LoopBalancer(loops, shardLoops, directory, settings.tickMs()).start();
     EventLoop eventLoop = environment.loops().get(0);
     new StoreScrubber(settings.scrub(), storage, metrics, eventLoop).startPass();
     new StoreRepairer(

@@ -5,14 +5,19 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeMap;
 
-/** Chooses the migration that most reduces the utilization of a broker's busiest loop. */
+/** Chooses the migration, or the exchange of two shards, that most relieves the busiest loop. */
 final class LoopPlanner {
   /** A migration restarts a service, which costs more latency than a loop below this causes. */
-  private static final double MIN_SOURCE_UTILIZATION = 0.5;
+  private static final double MIN_SOURCE_UTILIZATION = 0.6;
 
-  private static final double MIN_UTILIZATION_GAIN = 0.04;
+  /** The utilization that each migration must take from the busiest loop. */
+  private static final double MIN_GAIN = 0.04;
+
+  /** Followers and connections take about this fraction of the mean loop, and do not migrate. */
+  private static final double FIXED_FRACTION = 0.25;
 
   /** A shard migrates at most once in this many intervals, however its load varies. */
   private static final int COOLDOWN_INTERVALS = 30;
@@ -21,9 +26,23 @@ final class LoopPlanner {
    * One loop's activity in an interval.
    *
    * @param utilization the fraction of the interval in which it ran or waited for a core
-   * @param operationCounts by shard ID, the operations of each shard that it led
+   * @param operationsPerS by shard ID, the load of each shard that it led
    */
-  record LoopLoad(double utilization, Map<Integer, Long> operationCounts) {}
+  record LoopLoad(double utilization, Map<Integer, Double> operationsPerS) {
+    double sumOperationsPerS() {
+      return operationsPerS.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    /** Divides the utilization above {@code fixedUtilization} among the shards that may move. */
+    private Map<Integer, Double> computeWeights(double fixedUtilization, Set<Integer> pinnedIds) {
+      double weightPerOperation =
+          Math.max(0, utilization - fixedUtilization) / Math.max(1, sumOperationsPerS());
+      Map<Integer, Double> weights = new TreeMap<>(operationsPerS);
+      weights.keySet().removeAll(pinnedIds);
+      weights.replaceAll((shardId, rate) -> rate * weightPerOperation);
+      return weights;
+    }
+  }
 
   record Migration(int shardId, int sourceIndex, int targetIndex) {}
 
@@ -31,47 +50,80 @@ final class LoopPlanner {
   private final Map<Integer, Long> cooldownEnds = new HashMap<>();
 
   private long intervalCount;
-  private @Nullable Migration previousCandidate;
+  private List<Migration> previousCandidate = List.of();
 
-  /** Returns a migration if the previous interval called for one from the same loop. */
-  @Nullable Migration planMigration(List<LoopLoad> loads) {
+  /** Returns no migration unless the previous interval called for one from the same loop. */
+  List<Migration> planForMeasuredLoad(List<LoopLoad> loads) {
     intervalCount++;
     cooldownEnds.values().removeIf(end -> end <= intervalCount);
-    Migration candidate = findBestMigration(loads);
-    if (candidate == null
-        || previousCandidate == null
-        || candidate.sourceIndex() != previousCandidate.sourceIndex()) {
+    double meanUtilization = loads.stream().mapToDouble(LoopLoad::utilization).average().orElse(0);
+    List<Migration> candidate =
+        findBestMigrations(loads, FIXED_FRACTION * meanUtilization, cooldownEnds.keySet());
+    if (candidate.isEmpty()
+        || previousCandidate.isEmpty()
+        || candidate.get(0).sourceIndex() != previousCandidate.get(0).sourceIndex()) {
       previousCandidate = candidate;
-      return null;
+      return List.of();
     }
-    previousCandidate = null;
-    cooldownEnds.put(candidate.shardId(), intervalCount + COOLDOWN_INTERVALS);
+    previousCandidate = List.of();
+    candidate.forEach(
+        migration -> cooldownEnds.put(migration.shardId(), intervalCount + COOLDOWN_INTERVALS));
     return candidate;
   }
 
   /**
-   * A shard's weight is its share of its loop's operations times the loop's utilization. That
-   * includes followers and connections, which stay, so the target's utilization is overestimated
-   * and the reverse migration is unlikely to qualify.
+   * Plans for traffic that has not started. Such loads have no noise, so each step lowers the peak
+   * and needs neither confirmation nor cooldown.
+   *
+   * @param ratesByLoop for each loop, the expected operations per second by shard ID
    */
-  private @Nullable Migration findBestMigration(List<LoopLoad> loads) {
-    Comparator<LoopLoad> byUtilization = Comparator.comparingDouble(LoopLoad::utilization);
-    LoopLoad source = Collections.max(loads, byUtilization);
-    LoopLoad target = Collections.min(loads, byUtilization);
-    long totalCount = source.operationCounts().values().stream().mapToLong(Long::longValue).sum();
-    if (source.utilization() < MIN_SOURCE_UTILIZATION || totalCount == 0) {
-      return null;
+  static List<Migration> planForExpectedLoad(
+      List<Map<Integer, Double>> ratesByLoop, Set<Integer> pinnedIds) {
+    List<LoopLoad> loads = ratesByLoop.stream().map(rates -> new LoopLoad(0, rates)).toList();
+    double maxRate = loads.stream().mapToDouble(LoopLoad::sumOperationsPerS).max().orElseThrow();
+    return findBestMigrations(
+        loads.stream()
+            .map(load -> new LoopLoad(load.sumOperationsPerS() / maxRate, load.operationsPerS()))
+            .toList(),
+        0,
+        pinnedIds);
+  }
+
+  private static List<Migration> findBestMigrations(
+      List<LoopLoad> loads, double fixedUtilization, Set<Integer> pinnedIds) {
+    LoopLoad source = Collections.max(loads, Comparator.comparingDouble(LoopLoad::utilization));
+    if (source.utilization() < MIN_SOURCE_UTILIZATION) {
+      return List.of();
     }
-    Migration best = null;
-    double bestGain = MIN_UTILIZATION_GAIN;
-    for (Map.Entry<Integer, Long> shard : source.operationCounts().entrySet()) {
-      double weight = source.utilization() * shard.getValue() / totalCount;
-      double gain = Math.min(weight, source.utilization() - target.utilization() - weight);
-      if (gain > bestGain && !cooldownEnds.containsKey(shard.getKey())) {
-        bestGain = gain;
-        best = new Migration(shard.getKey(), loads.indexOf(source), loads.indexOf(target));
+    int sourceIndex = loads.indexOf(source);
+    Map<Integer, Double> sourceWeights = source.computeWeights(fixedUtilization, pinnedIds);
+    List<Migration> best = List.of();
+    double bestProfit = 0;
+    for (int targetIndex = 0; targetIndex < loads.size(); targetIndex++) {
+      LoopLoad target = loads.get(targetIndex);
+      double difference = source.utilization() - target.utilization();
+      Map<Integer, Double> targetWeights = target.computeWeights(fixedUtilization, pinnedIds);
+      for (Map.Entry<Integer, Double> leaving : sourceWeights.entrySet()) {
+        Migration migration = new Migration(leaving.getKey(), sourceIndex, targetIndex);
+        double profit = computeGain(difference, leaving.getValue()) - MIN_GAIN;
+        if (profit > bestProfit) {
+          bestProfit = profit;
+          best = List.of(migration);
+        }
+        for (Map.Entry<Integer, Double> arriving : targetWeights.entrySet()) {
+          profit = computeGain(difference, leaving.getValue() - arriving.getValue()) - 2 * MIN_GAIN;
+          if (profit > bestProfit) {
+            bestProfit = profit;
+            best = List.of(migration, new Migration(arriving.getKey(), targetIndex, sourceIndex));
+          }
+        }
       }
     }
     return best;
+  }
+
+  /** Returns by how much the busier of two loops improves if {@code weight} goes to the other. */
+  private static double computeGain(double utilizationDifference, double weight) {
+    return Math.min(weight, utilizationDifference - weight);
   }
 }

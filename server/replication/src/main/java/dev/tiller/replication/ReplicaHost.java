@@ -82,8 +82,7 @@ public final class ReplicaHost implements AutoCloseable {
 
   /**
    * Moves a replica to the loop with {@code loopIndex}, asynchronously. A leader keeps its term and
-   * restarts its service. Does nothing if the replica has no rows, is damaged or is splitting, or
-   * if another shard is migrating.
+   * restarts its service. Does nothing if the replica has no rows, is damaged or is splitting.
    */
   public void migrateShard(int shardId, int loopIndex) {
     host.shardLoops.migrateShard(shardId, loopIndex);

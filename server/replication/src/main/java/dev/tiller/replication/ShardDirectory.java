@@ -78,6 +78,12 @@ final class ShardDirectory {
             Math.max(1, loads.stream().mapToDouble(ShardLoad::operationsPerS).average().orElse(0));
   }
 
+  /** Returns the load that the controller expects of a shard, or 0 if it has reported none. */
+  synchronized double getPlannedOperationsPerS(int shardId) {
+    ShardLoad load = loadsByShard.get(shardId);
+    return load == null ? 0 : load.operationsPerS();
+  }
+
   /** Reserves {@code range} unless it overlaps a reserved one. */
   synchronized boolean reserveRange(KeyRange range) {
     Map.Entry<Long, Long> previous = reservedRanges.lowerEntry(range.end());

@@ -1,8 +1,9 @@
 package dev.tiller.replication;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,8 @@ final class ShardLoops {
   private final ShardDirectory directory;
   private final Map<Integer, ShardLoop> loopsByShard = new ConcurrentHashMap<>();
 
-  /** The tasks for all loops that await the running migration. Guarded by this object's monitor. */
-  private final List<Consumer<ReplicaLoop>> delayedTasks = new ArrayList<>();
+  /** The calls that await the running migration. Guarded by this object's monitor. */
+  private final Queue<Runnable> delayedCalls = new ArrayDeque<>();
 
   /** Guarded by this object's monitor. */
   private boolean isMigrating;
@@ -59,7 +60,7 @@ final class ShardLoops {
    */
   synchronized void executeOnAllLoops(Consumer<ReplicaLoop> task) {
     if (isMigrating) {
-      delayedTasks.add(task);
+      delayedCalls.add(() -> executeOnAllLoops(task));
     } else {
       loops.forEach(loop -> loop.eventLoop.execute(() -> task.accept(loop)));
     }
@@ -69,7 +70,9 @@ final class ShardLoops {
   synchronized void migrateShard(int shardId, int targetIndex) {
     ReplicaLoop target = loops.get(targetIndex);
     ShardLoop shardLoop = findLoop(shardId);
-    if (shardLoop != null && !isMigrating) {
+    if (isMigrating) {
+      delayedCalls.add(() -> migrateShard(shardId, targetIndex));
+    } else if (shardLoop != null) {
       isMigrating = true;
       shardLoop.executeOnOwner(source -> detachReplica(shardId, source, target));
     }
@@ -96,7 +99,8 @@ final class ShardLoops {
 
   private synchronized void endMigration() {
     isMigrating = false;
-    delayedTasks.forEach(this::executeOnAllLoops);
-    delayedTasks.clear();
+    while (!isMigrating && !delayedCalls.isEmpty()) {
+      delayedCalls.remove().run();
+    }
   }
 }

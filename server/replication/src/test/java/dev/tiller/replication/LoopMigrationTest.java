@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.replica.ReplicaManager;
+import dev.tiller.shard.replica.ShardLoad;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LoopMigrationTest {
@@ -39,6 +43,24 @@ class LoopMigrationTest {
     assertThat(cluster.awaitLeader(SHARD_ID)).isSameAs(leader);
     cluster.incrementCounters(1);
     cluster.assertStoresConverge();
+  }
+
+  @Test
+  void leadersWithAnExpectedLoadSeparateBeforeTheirTraffic() {
+    int otherId = SHARD_ID + 1;
+    KeyRange otherRange = new KeyRange(TestCluster.KEY_COUNT, 2L * TestCluster.KEY_COUNT);
+    cluster.createShard(otherId, otherRange, List.of(1, 2, 3));
+    ReplicaManager manager = leader.getManager();
+    leader.host.migrateShard(SHARD_ID, 0);
+    leader.host.migrateShard(otherId, 0);
+    cluster.advanceMs(5000);
+    assertThat(List.of(SHARD_ID, otherId)).allMatch(id -> manager.getLoopIndex(id) == 0);
+
+    manager.setShardLoads(
+        List.of(new ShardLoad(SHARD_ID, 1, 20_000), new ShardLoad(otherId, 1, 20_000)));
+    cluster.advanceMs(5000);
+
+    assertThat(manager.getLoopIndex(SHARD_ID)).isNotEqualTo(manager.getLoopIndex(otherId));
   }
 
   private void migrateToOtherLoop(TestBroker broker) {

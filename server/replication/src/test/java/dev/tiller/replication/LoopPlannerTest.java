@@ -6,47 +6,67 @@ import dev.tiller.replication.LoopPlanner.LoopLoad;
 import dev.tiller.replication.LoopPlanner.Migration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LoopPlannerTest {
   private static final LoopLoad IDLE_LOOP = new LoopLoad(0.2, Map.of());
-  private static final LoopLoad BUSY_LOOP = new LoopLoad(0.9, Map.of(1, 550L, 2, 350L, 3, 100L));
+  private static final LoopLoad BUSY_LOOP = new LoopLoad(0.9, Map.of(1, 600.0, 2, 380.0, 3, 20.0));
 
   private final LoopPlanner planner = new LoopPlanner();
 
   @Test
   void migratesTheShardThatLeavesTheLowestPeak() {
-    assertThat(planTwoIntervals(IDLE_LOOP, BUSY_LOOP)).isEqualTo(new Migration(2, 1, 0));
+    assertThat(planTwoIntervals(IDLE_LOOP, BUSY_LOOP)).containsExactly(new Migration(2, 1, 0));
+  }
+
+  @Test
+  void exchangesTwoShardsIfNeitherCanMoveAlone() {
+    LoopLoad source = new LoopLoad(0.95, Map.of(1, 550.0, 2, 450.0));
+    LoopLoad target = new LoopLoad(0.6, Map.of(3, 400.0, 4, 600.0));
+
+    assertThat(planTwoIntervals(source, target))
+        .containsExactly(new Migration(1, 0, 1), new Migration(4, 1, 0));
   }
 
   @Test
   void ignoresALoopThatIsBusiestForOneInterval() {
-    assertThat(planner.planMigration(List.of(IDLE_LOOP, BUSY_LOOP))).isNull();
-    assertThat(planner.planMigration(List.of(BUSY_LOOP, IDLE_LOOP))).isNull();
+    assertThat(planner.planForMeasuredLoad(List.of(IDLE_LOOP, BUSY_LOOP))).isEmpty();
+    assertThat(planner.planForMeasuredLoad(List.of(BUSY_LOOP, IDLE_LOOP))).isEmpty();
   }
 
   @Test
   void choosesAnotherShardThanTheOneThatJustMigrated() {
     planTwoIntervals(IDLE_LOOP, BUSY_LOOP);
 
-    assertThat(planTwoIntervals(BUSY_LOOP, IDLE_LOOP)).isEqualTo(new Migration(1, 0, 1));
+    assertThat(planTwoIntervals(BUSY_LOOP, IDLE_LOOP)).containsExactly(new Migration(1, 0, 1));
   }
 
   @Test
   void keepsTheOnlyBusyShardOfALoop() {
-    assertThat(planTwoIntervals(IDLE_LOOP, new LoopLoad(0.9, Map.of(1, 1000L, 2, 1L)))).isNull();
+    LoopLoad source = new LoopLoad(0.9, Map.of(1, 1000.0, 2, 1.0));
+
+    assertThat(planTwoIntervals(IDLE_LOOP, source)).isEmpty();
   }
 
   @Test
   void keepsTheShardsOfALoopWithLowUtilization() {
-    LoopLoad source = new LoopLoad(0.49, Map.of(1, 500L, 2, 500L));
+    LoopLoad source = new LoopLoad(0.59, Map.of(1, 500.0, 2, 500.0));
 
-    assertThat(planTwoIntervals(new LoopLoad(0, Map.of()), source)).isNull();
+    assertThat(planTwoIntervals(new LoopLoad(0, Map.of()), source)).isEmpty();
   }
 
-  private @Nullable Migration planTwoIntervals(LoopLoad... loads) {
-    assertThat(planner.planMigration(List.of(loads))).isNull();
-    return planner.planMigration(List.of(loads));
+  @Test
+  void expectedLoadMovesNoPinnedShard() {
+    List<Map<Integer, Double>> rates = List.of(Map.of(1, 5000.0, 2, 5000.0), Map.of());
+
+    assertThat(LoopPlanner.planForExpectedLoad(rates, Set.of(1)))
+        .containsExactly(new Migration(2, 0, 1));
+    assertThat(LoopPlanner.planForExpectedLoad(rates, Set.of(1, 2))).isEmpty();
+  }
+
+  private List<Migration> planTwoIntervals(LoopLoad... loads) {
+    assertThat(planner.planForMeasuredLoad(List.of(loads))).isEmpty();
+    return planner.planForMeasuredLoad(List.of(loads));
   }
 }
