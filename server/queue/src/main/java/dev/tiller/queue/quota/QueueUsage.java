@@ -1,5 +1,6 @@
 package dev.tiller.queue.quota;
 
+import java.util.List;
 import dev.tiller.shard.RowKey;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,19 @@ final class QueueUsage {
   /** The current size of the rows before the cursor. */
   long scannedBytes;
 
+  /** Null unless a page is being read: the changes after the cursor, which it may or may not show. */
+  @Nullable List<Change> concurrentChanges;
+
+  /** By how much such changes may have made {@link #scannedBytes} too low, and too high. */
+  long maxMissedBytes;
+
+  long maxSurplusBytes;
+
+  /** The batch of the last recorded change. */
+  long lastChangedBatch;
+
+  record Change(int table, long routeKey, long addedBytes) {}
+
   QueueUsage(int queueId, QuotaAccount account) {
     this.queueId = queueId;
     this.account = account;
@@ -40,6 +54,18 @@ final class QueueUsage {
     setUsedBytes(usedBytes + addedBytes);
     if (scanCursor != null && isScanned(scanCursor, table, routeKey, addedBytes)) {
       scannedBytes += addedBytes;
+    } else if (concurrentChanges != null) {
+      concurrentChanges.add(new Change(table, routeKey, addedBytes));
+    }
+  }
+
+  /** Widens the scan's error bounds by those {@code changes} that the cursor has just passed. */
+  void addScanErrors(List<Change> changes) {
+    for (Change change : changes) {
+      if (scanCursor == null || isScanned(scanCursor, change.table(), change.routeKey(), change.addedBytes())) {
+        maxMissedBytes += Math.max(0, change.addedBytes());
+        maxSurplusBytes += Math.max(0, -change.addedBytes());
+      }
     }
   }
 

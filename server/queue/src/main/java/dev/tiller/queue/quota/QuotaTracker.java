@@ -107,6 +107,7 @@ public final class QuotaTracker implements ShardComponent {
   public void recordChange(int table, long routeKey, long addedBytes) {
     QueueUsage usage = findUsage(RouteKeys.getQueueId(routeKey));
     if (usage != null) {
+      usage.lastChangedBatch = runtime.store.getOpenBatch();
       usage.recordChange(table, routeKey, addedBytes);
     }
   }

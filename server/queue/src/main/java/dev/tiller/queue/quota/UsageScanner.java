@@ -1,5 +1,6 @@
 package dev.tiller.queue.quota;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.queue.ordering.QueueState;
@@ -78,6 +79,8 @@ final class UsageScanner {
     usage.outdated = false;
     usage.changedSinceScan = false;
     usage.scannedBytes = 0;
+    usage.maxMissedBytes = 0;
+    usage.maxSurplusBytes = 0;
     usage.scanCursor = RowKey.of(tables.first(), runtime.getQueueRange(usage.queueId).start());
     scans.add(usage);
     if (!reading) {
@@ -85,7 +88,6 @@ final class UsageScanner {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A restarted scan has an equal cursor.
   private void readPage() {
     ArrayDeque<QueueUsage> scans = urgentScans.isEmpty() ? routineScans : urgentScans;
     QueueUsage usage = scans.peek();
@@ -94,6 +96,18 @@ final class UsageScanner {
       return;
     }
     RowKey cursor = requireNonNull(usage.scanCursor);
+    List<QueueUsage.Change> changes = new ArrayList<>();
+    usage.concurrentChanges = changes;
+    // A scan sees only committed rows.
+    if (usage.lastChangedBatch > runtime.store.getCommittedBatch()) {
+      runtime.store.afterCommit(() -> scanPage(scans, usage, cursor, changes));
+    } else {
+      scanPage(scans, usage, cursor, changes);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A restarted scan has an equal cursor.
+  private void scanPage(ArrayDeque<QueueUsage> scans, QueueUsage usage, RowKey cursor, List<QueueUsage.Change> changes) {
     long startNanos = runtime.loop.getMonotonicNanos();
     TableScan.scanPage(
         runtime,
@@ -101,9 +115,10 @@ final class UsageScanner {
         runtime.getQueueRange(usage.queueId).end(),
         runtime.sizes.pageRows(),
         page -> {
+          usage.concurrentChanges = null;
           if (usage.scanCursor == cursor) {
             scans.remove();
-            addPage(usage, cursor.table(), page);
+            addPage(usage, cursor.table(), page, changes);
             if (usage.scanCursor != null) {
               scans.add(usage);
             }
@@ -125,7 +140,7 @@ final class UsageScanner {
     return partition == null ? !queue.isLoaded() : partition.isLive(position);
   }
 
-  private void addPage(QueueUsage usage, int table, ScanResult page) {
+  private void addPage(QueueUsage usage, int table, ScanResult page, List<QueueUsage.Change> changes) {
     for (Row row : page.rows()) {
       if (table != Tables.TAIL || isLiveTailRow(usage, row.key())) {
         usage.scannedBytes += ROW_OVERHEAD_BYTES + row.key().suffix().size() + row.value().size();
@@ -136,15 +151,14 @@ final class UsageScanner {
     if (page.nextKey() == null && nextTable != null) {
       usage.scanCursor = RowKey.of(nextTable, runtime.getQueueRange(usage.queueId).start());
     }
+    usage.addScanErrors(changes);
+    // Within the scan's error bounds, the recorded changes are the better estimate.
+    long estimateBytes = Math.max(usage.usedBytes, usage.scannedBytes - usage.maxSurplusBytes);
     if (usage.scanCursor == null) {
-      // The scan may have missed a change that was not yet committed.
-      usage.changedSinceScan |= usage.scannedBytes != usage.usedBytes;
-      usage.setUsedBytes(usage.scannedBytes);
+      estimateBytes = Math.min(estimateBytes, usage.scannedBytes + usage.maxMissedBytes);
       usage.scannedAtMs = runtime.loop.getMonotonicMs();
-    } else if (usage.scannedBytes > usage.usedBytes) {
-      // The page may have a row whose deletion was not yet committed.
-      usage.changedSinceScan = true;
-      usage.setUsedBytes(usage.scannedBytes);
     }
+    usage.changedSinceScan |= estimateBytes != usage.usedBytes;
+    usage.setUsedBytes(estimateBytes);
   }
 }
