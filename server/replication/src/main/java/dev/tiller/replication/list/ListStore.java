@@ -16,7 +16,6 @@ import dev.tiller.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -142,38 +141,7 @@ public final class ListStore implements CheckpointStore {
 
   @Override
   public BulkBatch createBulkBatch() {
-    return new BulkBatch() {
-      private @Nullable BulkBatch target;
-
-      @Override
-      public void put(ByteString key, ByteString value) {
-        if (target == null) {
-          target = ListKeys.isListKey(key) ? createMemoryBatch() : store.createBulkBatch();
-        }
-        target.put(key, value);
-      }
-
-      @Override
-      public void finish() {
-        Objects.requireNonNull(target).finish();
-      }
-
-      @Override
-      public void write() {
-        Objects.requireNonNull(target).write();
-      }
-
-      @Override
-      public void close() {
-        if (target != null) {
-          target.close();
-        }
-      }
-    };
-  }
-
-  private BulkBatch createMemoryBatch() {
-    return CheckpointStore.super.createBulkBatch();
+    return new ListBulkBatch(store);
   }
 
   @Override
