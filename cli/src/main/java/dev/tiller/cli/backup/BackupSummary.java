@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the commands print about a backup. Only a complete one has the last four values.
  *
- * @param status {@code complete}, {@code incomplete} without a manifest, or {@code invalid}
+ * @param status {@code complete}, {@code incomplete} without a manifest, {@code invalid}, or {@code
+ *     recovery} for the files of a recovery in place
  */
 record BackupSummary(
     String backupId,
@@ -21,7 +22,7 @@ record BackupSummary(
     BackupManifest manifest = backup.getManifest();
     return new BackupSummary(
         manifest.getBackupId(),
-        "complete",
+        backup.isInPlaceRecovery() ? "recovery" : "complete",
         manifest.getClusterId(),
         manifest.getCreatedAtMs(),
         backup.getSizeBytes(),

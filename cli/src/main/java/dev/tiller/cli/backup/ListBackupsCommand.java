@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
     footer = "  tiller backup list --from s3://backups/tiller")
 final class ListBackupsCommand extends LocationCommand {
   @Override
-  void runCommand(BackupLocation location) throws IOException {
+  protected void runCommand(BackupLocation location) throws IOException {
     List<BackupSummary> summaries = new ArrayList<>();
     for (String backupId : BackupReader.listBackupIds(location)) {
       summaries.add(describeBackup(location, backupId));

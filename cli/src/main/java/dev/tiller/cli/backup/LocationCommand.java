@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 /** A command that reads a location itself, and needs no cluster. */
 @Command(footerHeading = "%nExamples:%n", sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-abstract class LocationCommand implements Callable<Integer> {
+public abstract class LocationCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Option(
@@ -31,7 +31,8 @@ abstract class LocationCommand implements Callable<Integer> {
   private boolean json;
 
   /** Does the command's work. It reports a failure by throwing. */
-  abstract void runCommand(BackupLocation location) throws IOException, InterruptedException;
+  protected abstract void runCommand(BackupLocation location)
+      throws IOException, InterruptedException;
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
@@ -44,7 +45,7 @@ abstract class LocationCommand implements Callable<Integer> {
   }
 
   /** Prints {@code value} with {@code --json}, and otherwise runs {@code textPrinter}. */
-  final void printResult(Object value, Consumer<PrintWriter> textPrinter) {
+  protected final void printResult(Object value, Consumer<PrintWriter> textPrinter) {
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(JsonOutput.formatLine(value));
@@ -54,7 +55,7 @@ abstract class LocationCommand implements Callable<Integer> {
   }
 
   /** Prints to standard error. */
-  final void printNotice(String text) {
+  protected final void printNotice(String text) {
     spec.commandLine().getErr().println(text);
   }
 }

@@ -33,7 +33,7 @@ final class VerifyBackupCommand extends LocationCommand {
   private String backupId = "";
 
   @Override
-  void runCommand(BackupLocation location) throws IOException, InterruptedException {
+  protected void runCommand(BackupLocation location) throws IOException, InterruptedException {
     BackupReader backup = BackupReader.openBackup(location, backupId);
     BackupCatalog.readCatalog(backup);
     ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);

@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
       StatusCommand.class,
       UpgradeCommand.class,
       RecoverCommand.class,
+      ApplyRecoveryCommand.class,
       ClusterCommand.ConfigureCommand.class,
       ClusterCommand.SplitCommand.class,
       ClusterCommand.MoveCommand.class,

@@ -13,6 +13,7 @@ import dev.tiller.client.internal.admin.BackupCalls;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.recovery.DamagedReplicaException;
 import dev.tiller.recovery.ForcedRecovery;
+import dev.tiller.recovery.InPlaceRecovery;
 import dev.tiller.recovery.RecoveryPlan;
 import dev.tiller.recovery.RecoveryReport;
 import dev.tiller.transport.Addresses;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  tiller cluster recover /mnt/old/* --dry-run",
       "  tiller cluster recover /mnt/old/* --to s3://backups/recovery --brokers broker-1:7400,broker-2:7400,broker-3:7400",
+      "  tiller cluster recover /mnt/old/* --to s3://backups/recovery --in-place",
       "  tiller cluster recover tiller-data --to backup && tiller dev --data-dir new-data --restore-from backup"
     })
 final class RecoverCommand extends DestructiveCommand {
@@ -73,10 +75,19 @@ final class RecoverCommand extends DestructiveCommand {
           "Gets the messages and states of a replica that can only be exported (default: ${DEFAULT-VALUE}).")
   private Path exportDirectory = Path.of("tiller-export");
 
+  @Option(
+      names = "--in-place",
+      description =
+          "Keep the surviving brokers and their intact shards, and write only the other shards. \"tiller cluster apply-recovery\" then changes the directories.")
+  private boolean isInPlace;
+
   @Option(names = "--dry-run", description = "Only list what may be lost or repeated.")
   private boolean isDryRun;
 
-  private record Outcome(RecoveryReport report, @Nullable String backupId) {}
+  private record Outcome(
+      RecoveryReport report,
+      @Nullable String backupId,
+      InPlaceRecovery.@Nullable Summary inPlace) {}
 
   @Override
   protected void runCommand(TillerClient client) throws IOException {
@@ -85,7 +96,13 @@ final class RecoverCommand extends DestructiveCommand {
         isDryRun ? null : Locations.parseLocation(requireNonNull(locationText));
     Outcome outcome = readDirectories(location);
     String clusterId = null;
-    if (location != null) {
+    if (location != null && isInPlace) {
+      clusterId = requireNonNull(outcome.inPlace()).clusterId();
+      printText("Apply the recovery to each of these brokers' directories, and then start them:");
+      printText(
+          "  tiller cluster apply-recovery DIR... --from %s --recovery-id %s"
+              .formatted(location.url(), outcome.backupId()));
+    } else if (location != null) {
       RestoreOptions restore =
           new RestoreOptions(location, requireNonNull(outcome.backupId()), replicaCount);
       clusterId = formCluster(client, restore);
@@ -94,13 +111,18 @@ final class RecoverCommand extends DestructiveCommand {
       printJson(
           JsonOutput.toObject(outcome.report())
               .put("backup_id", outcome.backupId())
-              .put("cluster_id", clusterId));
+              .put("cluster_id", clusterId)
+              .putPOJO("in_place", outcome.inPlace()));
     }
   }
 
   private void checkOptions() {
     if (locationText == null && !isDryRun) {
       throw createUsageError("Give --to LOCATION, or --dry-run");
+    }
+    if (isInPlace && (replicaCount != 0 || !addresses.isEmpty())) {
+      throw createUsageError(
+          "--in-place keeps the brokers and the replica count, so omit --brokers and --replicas");
     }
     if (!List.of(0, 1, 3, 5).contains(replicaCount)) {
       throw createUsageError("--replicas must be 1, 3 or 5, but is " + replicaCount);
@@ -126,10 +148,17 @@ final class RecoverCommand extends DestructiveCommand {
           if (!addresses.isEmpty()) {
             plan.checkBrokerCount(addresses.size());
           }
+          InPlaceRecovery inPlace = isInPlace ? plan.planInPlace() : null;
+          InPlaceRecovery.Summary summary = inPlace == null ? null : inPlace.getSummary();
           RecoveryReportText.formatLines(plan.getReport(), exportDirectory)
               .forEach(this::printText);
+          if (summary != null) {
+            RecoveryReportText.formatLines(summary).forEach(this::printText);
+          }
           return new Outcome(
-              plan.getReport(), location == null ? null : writeBackup(plan, location));
+              plan.getReport(),
+              location == null ? null : writeBackup(plan, inPlace, location),
+              summary);
         } catch (DamagedReplicaException e) {
           printNotice("Choosing other replicas, because " + e.getMessage());
         }
@@ -137,7 +166,9 @@ final class RecoverCommand extends DestructiveCommand {
     }
   }
 
-  private String writeBackup(RecoveryPlan plan, BackupLocation location) throws IOException {
+  private String writeBackup(
+      RecoveryPlan plan, @Nullable InPlaceRecovery inPlace, BackupLocation location)
+      throws IOException {
     requireConfirmation("The recovered cluster gets a new ID, so every client must restart.");
     if (plan.getReport().shards().stream().anyMatch(RecoveryReport.LaggingShard::exported)) {
       try (ExportFiles files = new ExportFiles(exportDirectory)) {
@@ -145,7 +176,9 @@ final class RecoverCommand extends DestructiveCommand {
       }
     }
     try (var target = BackupLocations.openLocation(BackupCalls.toStorage(location))) {
-      return plan.writeBackup(target, this::printProgress);
+      return inPlace == null
+          ? plan.writeBackup(target, this::printProgress)
+          : inPlace.writeFiles(target, this::printProgress);
     }
   }
 

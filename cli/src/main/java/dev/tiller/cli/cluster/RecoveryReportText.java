@@ -1,6 +1,7 @@
 package dev.tiller.cli.cluster;
 
 import dev.tiller.cli.common.Table;
+import dev.tiller.recovery.InPlaceRecovery;
 import dev.tiller.recovery.RecoveryReport;
 import dev.tiller.recovery.RecoveryReport.AffectedQueue;
 import dev.tiller.recovery.RecoveryReport.LaggingShard;
@@ -28,6 +29,20 @@ final class RecoveryReportText {
       addEffects(report, lines);
     }
     lines.add("If the directories are copies, whatever was saved after them is lost too.");
+    return lines;
+  }
+
+  static List<String> formatLines(InPlaceRecovery.Summary summary) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "%d shards stay in place, and %d are rebuilt."
+            .formatted(summary.keptShardCount(), summary.rebuiltShardCount()));
+    if (!summary.removedBrokers().isEmpty()) {
+      lines.add(
+          "Brokers that are removed, and may join again with empty directories: "
+              + String.join(", ", summary.removedBrokers()));
+    }
+    lines.add("Brokers of the new cluster: " + String.join(", ", summary.brokers()));
     return lines;
   }
 

@@ -42,7 +42,7 @@ public final class BackupReader {
   }
 
   /**
-   * Reads the manifest of a backup.
+   * Reads the manifest of a backup, which no recovery in place is.
    *
    * @param backupId empty for the newest backup that has a manifest
    * @throws InvalidBackupException if there is no such backup, or its manifest is damaged
@@ -51,7 +51,7 @@ public final class BackupReader {
       throws IOException {
     for (String candidateId : backupId.isEmpty() ? listBackupIds(location) : List.of(backupId)) {
       Optional<BackupReader> backup = findBackup(location, candidateId);
-      if (backup.isPresent()) {
+      if (backup.isPresent() && !backup.get().isInPlaceRecovery()) {
         return backup.get();
       }
     }
@@ -70,6 +70,11 @@ public final class BackupReader {
 
   public BackupManifest getManifest() {
     return manifest;
+  }
+
+  /** Returns whether it has only the shards that a recovery in place replaces. */
+  public boolean isInPlaceRecovery() {
+    return manifest.getWalEndPositionsCount() > 0;
   }
 
   /** Returns the size of all row files. */

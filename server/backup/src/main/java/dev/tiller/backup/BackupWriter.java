@@ -8,6 +8,7 @@ import dev.tiller.shard.KeyRange;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Map;
 
 /**
  * Writes one backup: a file for each shard, and then the manifest. The catalog is the rows of the
@@ -45,12 +46,24 @@ public final class BackupWriter {
   public BackupManifest writeManifest(
       String clusterId, long createdAtMs, int dataFormat, Collection<ShardBackup> shards)
       throws IOException {
+    return writeManifest(clusterId, createdAtMs, dataFormat, shards, Map.of());
+  }
+
+  /** Completes the files of a recovery in place, if {@code walEndPositions} is not empty. */
+  public BackupManifest writeManifest(
+      String clusterId,
+      long createdAtMs,
+      int dataFormat,
+      Collection<ShardBackup> shards,
+      Map<Integer, Long> walEndPositions)
+      throws IOException {
     BackupManifest manifest =
         BackupManifest.newBuilder()
             .setBackupId(backupId)
             .setClusterId(clusterId)
             .setCreatedAtMs(createdAtMs)
             .setDataFormat(dataFormat)
+            .putAllWalEndPositions(walEndPositions)
             .addAllShards(
                 shards.stream().sorted(Comparator.comparingLong(ShardBackup::getStartKey)).toList())
             .build();

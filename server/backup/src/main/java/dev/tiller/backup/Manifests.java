@@ -97,7 +97,11 @@ final class Manifests {
       if (!shardIds.add(shard.getShardId())) {
         throw new InvalidBackupException(prefix + "it has shard " + shard.getShardId() + " twice");
       }
-      if (shard.getFilesCount() != 1 || !FILE_PATH.matcher(shard.getFiles(0).getPath()).matches()) {
+      boolean isKept =
+          !isController && shard.getFilesCount() == 0 && manifest.getWalEndPositionsCount() > 0;
+      if (!isKept
+          && (shard.getFilesCount() != 1
+              || !FILE_PATH.matcher(shard.getFiles(0).getPath()).matches())) {
         throw new InvalidBackupException(
             prefix + "shard " + shard.getShardId() + " does not have exactly one row file");
       }

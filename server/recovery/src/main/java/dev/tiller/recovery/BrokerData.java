@@ -5,6 +5,7 @@ import dev.tiller.replication.recovery.StoppedReplica;
 import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.Split;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What one broker has left on its disk. {@code toString} says where that is. */
@@ -20,6 +21,9 @@ interface BrokerData {
   SavedMembership readMembership();
 
   List<StoppedReplica> listReplicas();
+
+  /** Returns where the WAL ends, or nothing if it is damaged. */
+  OptionalLong findWalEnd();
 
   /** Returns a replica's content, which is readable until {@link #releaseResources}. */
   Content readContent(int shardId);

@@ -102,8 +102,8 @@ final class CatalogRepair {
   }
 
   /** Returns the rows of the controller's shard in key order. */
-  List<Row> listRows() {
-    return metadata.listRecords().stream()
+  static List<Row> toRows(List<MetadataRecord> records) {
+    return records.stream()
         .map(record -> new Row(RecordKeys.getKey(record), record.toByteString()))
         .sorted(Comparator.comparing(Row::key))
         .toList();

@@ -1,6 +1,7 @@
 package dev.tiller.recovery;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.idempotency.IdempotencyTables;
 import dev.tiller.queue.rows.DelayIndexBuild;
@@ -15,10 +16,12 @@ import dev.tiller.shard.RowKey;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Rebuilds the counts of one shard's queues from its rows, and makes up for a split that its source
- * lacks. The parts of a queue share its counts by estimate, so either all shards recount or none.
+ * lacks. The parts of a queue share its counts by estimate, so either all its parts recount or
+ * none.
  */
 final class QueueRowRepair {
   private QueueRowRepair() {}
@@ -47,6 +50,27 @@ final class QueueRowRepair {
       queue.setDelayedCount(queue.getDelayedCount() + 1);
     }
     return queues;
+  }
+
+  /** Undoes {@link #rebuildRows} for the queues of which a kept shard has a part. */
+  static void restoreSharedRows(
+      ShardLayout layout, ShardPlan shard, RowScanner rows, Map<Long, QueueRow.Builder> queues) {
+    Predicate<Long> isShared =
+        routeKey ->
+            layout.listShardsOfQueue(RouteKeys.getQueueId(routeKey)).stream()
+                .anyMatch(part -> part.isKept);
+    queues.keySet().removeIf(isShared);
+    queues.putAll(Maps.filterKeys(readRows(shard, rows), isShared::test));
+  }
+
+  /** Sets {@link ShardPlan#parkedKeyCountError}. */
+  static void inspectCounts(ShardPlan shard, RowScanner rows) {
+    shard.parkedKeyCountError =
+        shard.getRow().getParkedKeyCount() - sumParkedKeys(readRows(shard, rows));
+  }
+
+  static long sumParkedKeys(Map<Long, QueueRow.Builder> queues) {
+    return queues.values().stream().mapToLong(QueueRow.Builder::getParkedKeyCount).sum();
   }
 
   /**

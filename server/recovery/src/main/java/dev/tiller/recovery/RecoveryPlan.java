@@ -2,7 +2,6 @@ package dev.tiller.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
 import dev.tiller.backup.BackupIds;
 import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.BackupWriter;
@@ -16,7 +15,6 @@ import dev.tiller.recovery.RecoveryReport.AffectedQueue;
 import dev.tiller.recovery.RecoveryReport.LaggingShard;
 import dev.tiller.recovery.RecoveryReport.Loss;
 import dev.tiller.shard.Row;
-import dev.tiller.shard.RowKey;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -28,16 +26,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** One choice of replicas, and their reconciliation. It is usable while its recovery is open. */
 public final class RecoveryPlan {
+  private final Survey survey;
   private final ShardLayout layout;
   private final CatalogRepair catalog;
   private final RecoveryReport report;
 
   /** Takes a {@code replicaCount} of 0 for the default. */
   RecoveryPlan(Survey survey, int replicaCount) throws IOException {
+    this.survey = survey;
     ShardPlan controller = ReplicaChooser.planController(survey);
     catalog = new CatalogRepair(controller, survey.getNewestCache());
     ClusterMetadata metadata = catalog.getMetadata();
@@ -49,9 +48,10 @@ public final class RecoveryPlan {
         (shard, rows) -> {
           TransferRepair.inspectWatermarks(layout, shard, rows);
           catalog.addUnknownQueues(layout, shard, rows);
+          QueueRowRepair.inspectCounts(shard, rows);
         });
     catalog.finishCluster(replicaCount);
-    report = createReport(survey);
+    report = createReport();
   }
 
   public RecoveryReport getReport() {
@@ -69,21 +69,31 @@ public final class RecoveryPlan {
     String backupId = BackupIds.createId(nowMs, new SecureRandom().nextInt());
     BackupWriter backup = new BackupWriter(location, backupId);
     List<ShardBackup> entries = new ArrayList<>();
-    entries.add(writeShard(backup, layout.getController(), catalog.listRows()));
+    entries.add(
+        writeShard(
+            backup,
+            layout.getController(),
+            CatalogRepair.toRows(catalog.getMetadata().listRecords())));
     ShardLayout.readShards(
         layout.getQueueShards(),
         shard -> shard.source,
         (shard, rows) -> {
           progressListener.accept(
               "Writing shard %d of %d".formatted(entries.size(), layout.getQueueShards().size()));
-          ShardRepair repair = new ShardRepair(layout, shard, rows);
-          List<Integer> tables = IntStream.rangeClosed(1, RowKey.MAX_TABLE).boxed().toList();
-          entries.add(
-              writeShard(
-                  backup, shard, Iterables.concat(Iterables.transform(tables, repair::scanTable))));
+          entries.add(writeShard(backup, shard, new ShardRepair(layout, shard, rows).scanTables()));
         });
     backup.writeManifest(report.oldClusterId(), nowMs, FeatureLevel.MAX, entries);
     return backupId;
+  }
+
+  /**
+   * Converts this plan to one that leaves the intact shards on their brokers. {@link #writeBackup}
+   * must not follow.
+   *
+   * @throws IllegalArgumentException if the directories need a recovery on empty brokers
+   */
+  public InPlaceRecovery planInPlace() {
+    return new InPlaceRecovery(survey, layout, catalog.getMetadata());
   }
 
   /** Passes the rows of each {@link LaggingShard#exported} shard's replica to {@code sink}. */
@@ -95,7 +105,7 @@ public final class RecoveryPlan {
         (shard, rows) -> exporter.exportRows(rows, shard.range));
   }
 
-  private static ShardBackup writeShard(BackupWriter backup, ShardPlan shard, Iterable<Row> rows)
+  static ShardBackup writeShard(BackupWriter backup, ShardPlan shard, Iterable<Row> rows)
       throws IOException {
     try (ShardWriter writer = backup.createShardWriter(shard.shardId, shard.range, 0)) {
       for (Row row : rows) {
@@ -105,7 +115,7 @@ public final class RecoveryPlan {
     }
   }
 
-  private RecoveryReport createReport(Survey survey) {
+  private RecoveryReport createReport() {
     ClusterMetadata metadata = catalog.getMetadata();
     List<LaggingShard> laggingShards = new ArrayList<>();
     for (ShardPlan shard : layout.getShards()) {
@@ -127,10 +137,10 @@ public final class RecoveryPlan {
     return new RecoveryReport(
         metadata.getCluster().getClusterId(),
         metadata.getBrokers().stream()
-            .filter(broker -> !survey.brokerIds.contains(broker.getBrokerId()))
+            .filter(broker -> !survey.walEndsByBroker.containsKey(broker.getBrokerId()))
             .map(BrokerRecord::getAddress)
             .toList(),
-        describeDamage(survey),
+        describeDamage(),
         layout.getRollbackEvidence(),
         laggingShards,
         layout.getController().lagReason != null,
@@ -139,7 +149,7 @@ public final class RecoveryPlan {
   }
 
   /** Returns one line per directory, since one damaged file usually affects many shards. */
-  private static List<String> describeDamage(Survey survey) {
+  private List<String> describeDamage() {
     Map<BrokerData, List<SurvivingReplica>> replicasByBroker =
         survey.replicas.stream()
             .filter(replica -> replica.damage != null)

@@ -43,7 +43,10 @@ final class ShardLayout {
   /** Returns the shards that hold a part of a queue. */
   Collection<ShardPlan> listShardsOfQueue(int queueId) {
     long startKey = getShardAt(RouteKeys.getQueueStart(queueId)).range.start();
-    return shardsByStartKey.subMap(startKey, RouteKeys.getQueueEnd(queueId)).values();
+    // The exclusive end of the highest ID overflows.
+    return shardsByStartKey
+        .subMap(startKey, true, RouteKeys.getQueueEnd(queueId) - 1, true)
+        .values();
   }
 
   /** Returns what shows that some directories are older copies, or null. */

@@ -29,6 +29,15 @@ final class ShardPlan {
   /** The highest position of its outbox that another shard knows. */
   long maxKnownPosition;
 
+  /** Some of its watermarks must be deleted. */
+  boolean hasLostWatermarks;
+
+  /** By how much its shard row's parked keys exceed those of its queue rows, as after a split. */
+  long parkedKeyCountError;
+
+  /** A recovery in place leaves its replicas as they are. */
+  boolean isKept;
+
   ShardPlan(
       KeyRange range, @Nullable SurvivingReplica source, @Nullable SurvivingReplica staleReplica) {
     this.range = range;

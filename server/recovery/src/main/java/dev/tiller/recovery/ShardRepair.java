@@ -1,5 +1,6 @@
 package dev.tiller.recovery;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.queue.idempotency.IdempotencyTables;
 import dev.tiller.queue.quota.QuotaTracker;
 import dev.tiller.queue.rows.QueueRow;
@@ -11,6 +12,7 @@ import dev.tiller.shard.RowKey;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one queue shard's rows as they go into the backup. Tables without a rule are unchanged. */
@@ -35,9 +37,18 @@ final class ShardRepair {
         layout.getQueueShards().stream().anyMatch(ShardPlan::needsRecount)
             ? QueueRowRepair.rebuildRows(shard, rows)
             : null;
+    if (queueRows != null) {
+      QueueRowRepair.restoreSharedRows(layout, shard, rows, queueRows);
+    }
   }
 
-  Iterable<Row> scanTable(int table) {
+  /** Returns the rows of all tables in key order. */
+  Iterable<Row> scanTables() {
+    List<Integer> tables = IntStream.rangeClosed(1, RowKey.MAX_TABLE).boxed().toList();
+    return Iterables.concat(Iterables.transform(tables, this::scanTable));
+  }
+
+  private Iterable<Row> scanTable(int table) {
     if (table == IdempotencyTables.QUEUES.id()) {
       return QueueRowRepair.readHorizons(shard, rows);
     }
@@ -66,11 +77,20 @@ final class ShardRepair {
         shard.storedRow == null ? ShardMetadata.createFirstRow() : shard.storedRow.toBuilder();
     TransferRepair.raisePositions(shard, row);
     if (queueRows != null) {
-      row.setParkedKeyCount(
-          queueRows.values().stream().mapToLong(QueueRow.Builder::getParkedKeyCount).sum());
+      row.setParkedKeyCount(QueueRowRepair.sumParkedKeys(queueRows) - getKeptParkedKeyError());
     }
     return List.of(
         new Row(ShardMetadata.getRowKey(shard.range.start()), row.build().toByteString()));
+  }
+
+  /** Only the sum over all shards is exact, so the first rebuilt one offsets the kept ones. */
+  private long getKeptParkedKeyError() {
+    return shard == Iterables.find(layout.getQueueShards(), other -> !other.isKept)
+        ? layout.getQueueShards().stream()
+            .filter(other -> other.isKept)
+            .mapToLong(other -> other.parkedKeyCountError)
+            .sum()
+        : 0;
   }
 
   private static List<Row> encodeRows(Map<Long, QueueRow.Builder> queues) {

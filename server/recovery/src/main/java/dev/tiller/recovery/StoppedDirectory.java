@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,11 @@ final class StoppedDirectory implements BrokerData, AutoCloseable {
   @Override
   public List<StoppedReplica> listReplicas() {
     return openBroker().listReplicas();
+  }
+
+  @Override
+  public OptionalLong findWalEnd() {
+    return openBroker().findWalEnd();
   }
 
   @Override

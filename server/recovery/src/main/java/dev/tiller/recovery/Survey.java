@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import dev.tiller.controller.agent.SavedMemberships;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.SavedMembership;
 import dev.tiller.protocol.FeatureLevel;
@@ -24,12 +27,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -46,7 +48,8 @@ final class Survey {
   /** The route keys at which some replica shows that a shard starts. */
   final NavigableSet<Long> startKeys = new TreeSet<>();
 
-  final Set<Integer> brokerIds = new HashSet<>();
+  /** By broker ID: the result of {@link BrokerData#findWalEnd} for each of its directories. */
+  final ListMultimap<Integer, OptionalLong> walEndsByBroker = ArrayListMultimap.create();
 
   private final RangeMap<Long, Long> rangeVersions = TreeRangeMap.create();
   private ClusterMetadata newestCache = new ClusterMetadata();
@@ -97,6 +100,7 @@ final class Survey {
 
   private void addBroker(BrokerData broker) throws IOException {
     SavedMembership membership = broker.readMembership();
+    SavedMemberships.checkRecoveryFinished(membership, broker.toString());
     List<StoppedReplica> logs = broker.listReplicas();
     if (membership.getRecordsCount() == 0) {
       checkArgument(logs.isEmpty(), "%s has replicas but no cluster ID", broker);
@@ -107,7 +111,7 @@ final class Survey {
     if (cache.getVersion() > newestCache.getVersion()) {
       newestCache = cache;
     }
-    brokerIds.add(membership.getBrokerId());
+    walEndsByBroker.put(membership.getBrokerId(), broker.findWalEnd());
     int featureLevel = FeatureLevel.decodeLevel(cache.getCluster().getFeatureLevel());
     for (StoppedReplica log : logs) {
       addReplica(new SurvivingReplica(broker, membership.getBrokerId(), log, featureLevel));

@@ -46,6 +46,7 @@ final class TransferRepair {
       WatermarkRow watermark = parseWatermark(row);
       long knownPosition = Math.max(watermark.getPosition(), watermark.getCompletedBelow() - 1);
       source.maxKnownPosition = Math.max(source.maxKnownPosition, knownPosition);
+      destination.hasLostWatermarks |= isFromLostLeader(watermark, source);
       if (isFromLostLeader(watermark, source)
           || knownPosition >= Math.max(1, source.getRow().getNextOutboxPosition())) {
         layout.reportLag(source, "lacks outputs that shard " + destination.shardId + " knows");

@@ -7,6 +7,7 @@ import dev.tiller.shard.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** A broker's data in memory. */
@@ -14,6 +15,7 @@ final class FakeBroker implements BrokerData {
   final int id;
   final List<MetadataRecord> cache = new ArrayList<>();
   final Map<Integer, FakeReplica> replicas = new TreeMap<>();
+  OptionalLong walEnd = OptionalLong.of(4096);
 
   FakeBroker(int id) {
     this.id = id;
@@ -33,6 +35,11 @@ final class FakeBroker implements BrokerData {
   @Override
   public List<StoppedReplica> listReplicas() {
     return replicas.values().stream().map(FakeReplica::describeLog).toList();
+  }
+
+  @Override
+  public OptionalLong findWalEnd() {
+    return walEnd;
   }
 
   @Override

@@ -73,7 +73,7 @@ abstract class RecoveryFixture {
   final Map<Integer, KeyRange> recoveredRanges = new LinkedHashMap<>();
   final NavigableMap<RowKey, ByteString> recoveredRows = new TreeMap<>();
 
-  @TempDir private Path backupDirectory;
+  @TempDir Path backupDirectory;
 
   RecoveryFixture() {
     for (int id = 1; id <= 3; id++) {
@@ -160,7 +160,22 @@ abstract class RecoveryFixture {
     DirectoryLocation location = new DirectoryLocation(backupDirectory);
     BackupReader backup =
         BackupReader.openBackup(location, plan.writeBackup(location, progress -> {}));
+    readRows(backup);
+  }
+
+  /** Like {@link #recoverCluster}. The results omit the kept shards. */
+  void recoverInPlace() throws IOException {
+    DirectoryLocation location = new DirectoryLocation(backupDirectory);
+    String recoveryId =
+        new RecoveryPlan(surveyBrokers(), 0).planInPlace().writeFiles(location, progress -> {});
+    readRows(BackupReader.findBackup(location, recoveryId).orElseThrow());
+  }
+
+  private void readRows(BackupReader backup) throws IOException {
     for (ShardBackup shard : backup.getManifest().getShardsList()) {
+      if (shard.getFilesCount() == 0) {
+        continue;
+      }
       recoveredRanges.put(shard.getShardId(), new KeyRange(shard.getStartKey(), shard.getEndKey()));
       try (ShardReader reader = backup.openShard(shard)) {
         for (Row row = reader.readRow(); row != null; row = reader.readRow()) {

@@ -23,7 +23,9 @@ public final class SavedMemberships {
     if (encoded == null) {
       return;
     }
-    ClusterMetadata metadata = ClusterMetadata.fromRecords(parseRecord(encoded).getRecordsList());
+    SavedMembership saved = parseRecord(encoded);
+    checkRecoveryFinished(saved, "the data directory");
+    ClusterMetadata metadata = ClusterMetadata.fromRecords(saved.getRecordsList());
     String clusterId = metadata.getCluster().getClusterId();
     if (!expectedClusterId.isEmpty() && !expectedClusterId.equals(clusterId)) {
       throw new IllegalArgumentException(
@@ -36,6 +38,15 @@ public final class SavedMemberships {
                   + " This release allows one replica only on a single broker, and has changed no file."
                   + " Stop all brokers, and migrate their directories with \"tiller cluster recover --replicas 3\"")
               .formatted(clusterId, metadata.getBrokers().size()));
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if a recovery in place was interrupted. */
+  public static void checkRecoveryFinished(SavedMembership saved, String directoryName) {
+    if (!saved.getUnfinishedRecoveryId().isEmpty()) {
+      throw new IllegalArgumentException(
+          "recovery %s was interrupted in %s; repeat \"tiller cluster apply-recovery\""
+              .formatted(saved.getUnfinishedRecoveryId(), directoryName));
     }
   }
 

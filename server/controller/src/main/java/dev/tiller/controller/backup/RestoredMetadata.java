@@ -49,11 +49,7 @@ public final class RestoredMetadata {
     RowRewriter.Parameters parameters = toParameters(identity.getRestore());
     ClusterRecord stored = catalog.cluster();
     ClusterRecord.Builder cluster =
-        stored.toBuilder()
-            .clearRestore()
-            .clearDowntimesMs()
-            .clearDrainedGeneration()
-            .setLastGeneration(stored.getLastGeneration() + SKIPPED_GENERATION_COUNT)
+        advanceCluster(stored, parameters)
             .mergeFrom(identity)
             .setFeatureLevel(FeatureLevel.MAX)
             .setRequiredVersion(FeatureLevel.MAX)
@@ -62,8 +58,7 @@ public final class RestoredMetadata {
             .setLastShardId(
                 manifest.getShardsList().stream()
                     .mapToInt(ShardBackup::getShardId)
-                    .reduce(stored.getLastShardId(), Math::max))
-            .setMinFencingToken(parameters.raiseCounter(stored.getMinFencingToken()));
+                    .reduce(stored.getLastShardId(), Math::max));
     if (stored.getReplicaCount() != identity.getReplicaCount()
         || stored.getControllerReplicaCount() > brokers.size()) {
       cluster.clearControllerReplicaCount();
@@ -81,6 +76,17 @@ public final class RestoredMetadata {
     return IntStream.range(0, records.size())
         .mapToObj(index -> records.get(index).setVersion(firstVersion + index).build())
         .toList();
+  }
+
+  /** Returns {@code stored} with counters above those that its cluster may have reached since. */
+  public static ClusterRecord.Builder advanceCluster(
+      ClusterRecord stored, RowRewriter.Parameters parameters) {
+    return stored.toBuilder()
+        .clearRestore()
+        .clearDowntimesMs()
+        .clearDrainedGeneration()
+        .setLastGeneration(stored.getLastGeneration() + SKIPPED_GENERATION_COUNT)
+        .setMinFencingToken(parameters.raiseCounter(stored.getMinFencingToken()));
   }
 
   /** Gives each shard, largest first, to the replica set of a new cluster that has the least. */

@@ -1,7 +1,7 @@
 package dev.tiller.queue.quota;
 
-import java.util.List;
 import dev.tiller.shard.RowKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,9 @@ final class QueueUsage {
   /** The current size of the rows before the cursor. */
   long scannedBytes;
 
-  /** Null unless a page is being read: the changes after the cursor, which it may or may not show. */
+  /**
+   * Null unless a page is being read: the changes after the cursor, which it may or may not show.
+   */
   @Nullable List<Change> concurrentChanges;
 
   /** By how much such changes may have made {@link #scannedBytes} too low, and too high. */
@@ -62,7 +64,8 @@ final class QueueUsage {
   /** Widens the scan's error bounds by those {@code changes} that the cursor has just passed. */
   void addScanErrors(List<Change> changes) {
     for (Change change : changes) {
-      if (scanCursor == null || isScanned(scanCursor, change.table(), change.routeKey(), change.addedBytes())) {
+      if (scanCursor == null
+          || isScanned(scanCursor, change.table(), change.routeKey(), change.addedBytes())) {
         maxMissedBytes += Math.max(0, change.addedBytes());
         maxSurplusBytes += Math.max(0, -change.addedBytes());
       }

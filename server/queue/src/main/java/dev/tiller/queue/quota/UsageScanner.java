@@ -1,6 +1,5 @@
 package dev.tiller.queue.quota;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.queue.ordering.QueueState;
@@ -14,6 +13,7 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -107,7 +107,11 @@ final class UsageScanner {
   }
 
   @SuppressWarnings("ReferenceEquality") // A restarted scan has an equal cursor.
-  private void scanPage(ArrayDeque<QueueUsage> scans, QueueUsage usage, RowKey cursor, List<QueueUsage.Change> changes) {
+  private void scanPage(
+      ArrayDeque<QueueUsage> scans,
+      QueueUsage usage,
+      RowKey cursor,
+      List<QueueUsage.Change> changes) {
     long startNanos = runtime.loop.getMonotonicNanos();
     TableScan.scanPage(
         runtime,
@@ -140,7 +144,8 @@ final class UsageScanner {
     return partition == null ? !queue.isLoaded() : partition.isLive(position);
   }
 
-  private void addPage(QueueUsage usage, int table, ScanResult page, List<QueueUsage.Change> changes) {
+  private void addPage(
+      QueueUsage usage, int table, ScanResult page, List<QueueUsage.Change> changes) {
     for (Row row : page.rows()) {
       if (table != Tables.TAIL || isLiveTailRow(usage, row.key())) {
         usage.scannedBytes += ROW_OVERHEAD_BYTES + row.key().suffix().size() + row.value().size();

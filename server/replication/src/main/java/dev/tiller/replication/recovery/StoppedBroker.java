@@ -21,6 +21,7 @@ import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.WalReader;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the data of a broker that does not run, and changes no file. Not thread-safe. */
@@ -34,6 +35,7 @@ public final class StoppedBroker implements AutoCloseable {
 
   private static final class Replay extends ShardReplay {
     boolean isEndUnconfirmed;
+    long endPosition;
 
     Replay() {
       super(new SecureRandom().nextLong(), MAX_UNAPPLIED_BYTES);
@@ -42,6 +44,12 @@ public final class StoppedBroker implements AutoCloseable {
     @Override
     public void onEndUnconfirmed(CorruptionException damage) {
       isEndUnconfirmed = true;
+    }
+
+    @Override
+    public void onReplayEnded(long releasedPosition, long walEndPosition) {
+      super.onReplayEnded(releasedPosition, walEndPosition);
+      endPosition = walEndPosition;
     }
   }
 
@@ -64,6 +72,15 @@ public final class StoppedBroker implements AutoCloseable {
   /** Returns a record of the control agent, or null if there is none. */
   public @Nullable ByteString getLocalRecord(String name) {
     return replay.localRecords.get(name);
+  }
+
+  /**
+   * Returns where the WAL ends, which changes when the broker runs, or nothing if it is damaged.
+   */
+  public OptionalLong findWalEnd() {
+    return replay.isEndUnconfirmed || replay.getDamagedBatchCount() > 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(replay.endPosition);
   }
 
   /** Describes the replicas that have rows, in order of shard ID. */

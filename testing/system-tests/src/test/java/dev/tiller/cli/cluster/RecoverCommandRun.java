@@ -15,6 +15,10 @@ import java.util.stream.Stream;
 /** One run of {@code tiller cluster recover} in this JVM. */
 public record RecoverCommandRun(int exitCode, String output, String errorOutput) {
   public static RecoverCommandRun runCommand(Object... arguments) {
+    return runClusterCommand("recover", arguments);
+  }
+
+  static RecoverCommandRun runClusterCommand(String verb, Object... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errorOutput = new StringWriter();
     int exitCode =
@@ -22,7 +26,7 @@ public record RecoverCommandRun(int exitCode, String output, String errorOutput)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errorOutput))
             .execute(
-                Stream.concat(Stream.of("cluster", "recover"), Stream.of(arguments))
+                Stream.concat(Stream.of("cluster", verb), Stream.of(arguments))
                     .map(Object::toString)
                     .toArray(String[]::new));
     return new RecoverCommandRun(exitCode, output.toString(), errorOutput.toString());
@@ -41,9 +45,14 @@ public record RecoverCommandRun(int exitCode, String output, String errorOutput)
             "--timeout=3m",
             "--yes",
             "--json");
-    assertThat(run.exitCode()).as(run.errorOutput()).isZero();
+    return run.parseResult();
+  }
+
+  /** Requires success, and returns the JSON result. */
+  JsonNode parseResult() {
+    assertThat(exitCode).as(errorOutput).isZero();
     try {
-      return Json.MAPPER.readTree(run.output());
+      return Json.MAPPER.readTree(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
