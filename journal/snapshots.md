@@ -81,3 +81,22 @@ and has the slowest send and the seconds in which the shard was healthy. The rep
 Both were discarded. The shard ended healthy only in the first row, and one disk made the slowest send at least nine times slower in each. No other rule can do both:
 a replica that stores fewer bytes per second than the shard commits falls behind, so the shard's rate would have to be that of its slowest disk.
 `slowReplicaDelaysNoSendAndIsNamedInTheStatus` checks the chosen side.
+
+## Repair of a full broker
+
+With an hour's backlog, a broker has 166 GB. Its replicas come from the four peers that share its shards, of which two lead a third each.
+
+| Limit, by calculation | Time for 55 GB from one peer |
+|---|---|
+| One chunk of 1 MiB per round trip of 40 ms under load, in two moves | 18 minutes |
+| Four chunks, so that the rate limit of 128 MiB/s applies | 7 minutes |
+| The same if followers sent too, 41 GB each | 5 minutes |
+
+A transfer now has four chunks in flight. In `SnapshotTest`, with chunks of 256 bytes and a round trip of 40 ms, it sends 731 bytes per round trip instead of 207.
+The rate limit spaces the chunks, so they do not queue in front of appends. No transfer of this size was timed.
+
+More sources were not built. Only peers have the data, so followers gain a quarter, and need a second protocol to agree on a state with the leader. More peers
+per broker would gain more, but each costs replication frames (`packets.md`).
+
+A scrub of 166 GB takes 11 hours, and began at the first key in every process, so a broker that restarted more often never read its last rows. It now stores its position every minute.
+A resumed pass does not count in `scrub.passes`, on which `chaos` relies to know that all rows were read since the start.

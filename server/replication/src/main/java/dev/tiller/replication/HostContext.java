@@ -10,6 +10,7 @@ import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
 import dev.tiller.shard.DiskReserve;
+import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
@@ -104,11 +105,11 @@ final class HostContext {
   }
 
   /** Starts the periodic tasks, after every loop's start has been queued. */
-  void startBackgroundTasks() {
+  void startBackgroundTasks(LocalRecords records) {
     checkpoints.start();
     new LoopBalancer(loops, shardLoops, directory, settings.tickMs()).start();
     EventLoop eventLoop = environment.loops().get(0);
-    new StoreScrubber(settings.scrub(), storage, metrics, eventLoop).startPass();
+    new StoreScrubber(settings.scrub(), storage, records, metrics, eventLoop).resumePass();
     new StoreRepairer(
             settings, storage, disk, snapshotThrottle, metrics, eventLoop, this::onUnreadableShard)
         .scheduleCheck();

@@ -8,6 +8,7 @@ import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.shard.replica.MoveTarget;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
@@ -26,13 +27,15 @@ import java.util.function.Predicate;
 /** Carries the control agent's commands to the loops of their shards. Thread-safe. */
 final class ReplicaCommands implements ReplicaManager {
   private final HostContext host;
+  private final LocalRecords localRecords;
 
   /** The shards of each loop, until the start hands them over. */
   private final List<List<RecoveredShard>> recoveredShards = new ArrayList<>();
 
   private volatile boolean isStarted;
 
-  ReplicaCommands(HostContext host, List<RecoveredShard> shards) {
+  ReplicaCommands(HostContext host, LocalRecords localRecords, List<RecoveredShard> shards) {
+    this.localRecords = localRecords;
     this.host = host;
     host.loops.forEach(loop -> recoveredShards.add(new ArrayList<>()));
     for (RecoveredShard shard : shards) {
@@ -62,7 +65,7 @@ final class ReplicaCommands implements ReplicaManager {
       loop.eventLoop.execute(() -> loop.start(brokerId, shards));
     }
     isStarted = true;
-    host.startBackgroundTasks();
+    host.startBackgroundTasks(localRecords);
   }
 
   @Override

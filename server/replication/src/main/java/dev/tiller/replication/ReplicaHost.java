@@ -30,8 +30,9 @@ public final class ReplicaHost implements AutoCloseable {
 
   private ReplicaHost(HostEnvironment environment, Recovery.Result recovered) {
     host = new HostContext(environment, recovered);
-    commands = new ReplicaCommands(host, recovered.shards());
+
     localRecords = new StoredLocalRecords(host.storage.getWriter(), recovered.localRecords());
+    commands = new ReplicaCommands(host, localRecords, recovered.shards());
     // A broker writes local records before its replicas start.
     host.disk.startMonitoring(environment.loops().get(0), host.settings.tickMs());
   }

@@ -96,7 +96,8 @@ public record ReplicationSettings(
    * @param bytesPerSecond the limit on one broker's sent and received snapshot bytes together
    * @param maxTransferCount the limit on one broker's concurrent transfers in each direction;
    *     urgent ones may use twice as many
-   * @param urgentWindowChunks the unacknowledged chunks of an urgent transfer; any other has one
+   * @param urgentWindowChunks the unacknowledged chunks of an urgent transfer; any other has half
+   *     as many
    */
   public record Snapshots(
       int chunkBytes, long bytesPerSecond, int maxTransferCount, int urgentWindowChunks) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Streams one snapshot. The offer costs nothing; the checkpoint is taken only once it is accepted.
  * The rows are committed, so the transfer then outlasts elections.
  *
- * <p>With one chunk in flight, a transfer slows down as the event loops get busy, and so yields to
- * clients. While the shard is unavailable, clients wait for the transfer, and it uses a larger
- * window. Owned by the shard's loop.
+ * <p>A small window slows a transfer as the event loops get busy, so it yields to clients. While
+ * the shard is unavailable, clients wait for the transfer, and its window is twice as large. Owned
+ * by the shard's loop.
  */
 final class SnapshotSender {
   /** Election timeouts without progress after which either side ends a transfer. */
@@ -153,7 +153,8 @@ final class SnapshotSender {
     }
     ReplicationSettings.Snapshots settings = host.settings.snapshots();
     long inflightChunks = readSequence - acknowledgedSequence;
-    int windowChunks = replica.node.isGroupAvailable() ? 1 : settings.urgentWindowChunks();
+    int windowChunks =
+        Math.max(1, settings.urgentWindowChunks() / (replica.node.isGroupAvailable() ? 2 : 1));
     if (source.hasPendingChanges()) {
       // Changes must gain on the log.
       long windowBytes =

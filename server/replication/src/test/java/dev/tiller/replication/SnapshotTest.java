@@ -58,8 +58,23 @@ class SnapshotTest {
   }
 
   @Test
-  void transferHasOneChunkInFlightWhileTheShardIsAvailable() {
-    assertThat(measureWindowBytes()).isLessThan(2L * MAX_CHUNK_BYTES);
+  void transferHasHalfItsWindowWhileTheShardIsAvailable() {
+    assertThat(measureWindowBytes())
+        .isLessThan((SETTINGS.snapshots().urgentWindowChunks() / 2 + 1L) * MAX_CHUNK_BYTES);
+  }
+
+  @Test
+  void transferSendsSeveralChunksPerRoundTrip() {
+    cluster.networkDelayMs = 20;
+    long startMs = cluster.getTimeMs();
+    long startBytes = leader.getMetric("snapshot.bytes");
+
+    cluster.waitUntil(() -> follower.getMetric("snapshots.installed") == 1);
+
+    long roundTripCount = (cluster.getTimeMs() - startMs) / (2 * cluster.networkDelayMs);
+
+    assertThat((leader.getMetric("snapshot.bytes") - startBytes) / roundTripCount)
+        .isGreaterThan(MAX_CHUNK_BYTES);
   }
 
   @Test
@@ -93,6 +108,7 @@ class SnapshotTest {
 
   @Test
   void recoveryDeletesAPartialSnapshot() {
+    cluster.waitUntil(() -> !follower.disk.store().listRows().isEmpty());
     follower.disk.store().flush();
     follower.crash();
     assertThat(follower.disk.store().listRows()).isNotEmpty();
