@@ -246,6 +246,11 @@ public final class Broker {
         .gauge("tiller.backup.age.seconds", agent, ControlAgent::getBackupAgeSeconds);
     leaderChanges.addListener(environment.controlLoop(), agent::applyLeaderChange);
     agent.start();
+    environment
+        .controlLoop()
+        .execute(
+            new ProcessPauseMonitor(environment.controlLoop(), host::transferLeaderships)
+                ::scheduleTimer);
     environment.controlLoop().execute(watches::maintainWatches);
     WaitSampler controlWaits = new WaitSampler(environment.controlLoop(), host.getWaitLog());
     environment.controlLoop().execute(() -> controlWaits.startSampling(Wait.Stage.CONTROL_LOOP));

@@ -159,6 +159,11 @@ public final class ReplicaHost implements AutoCloseable {
     runOnReplicas(replica -> replica.onPeerReset(brokerId));
   }
 
+  /** Makes one attempt to transfer each leadership to a voter that is caught up. */
+  public void transferLeaderships() {
+    runOnReplicas(Replica::transferLeadershipToAnyVoter);
+  }
+
   /** Reports that a broker has become silent. Its followers here start a pre-vote. */
   public void onPeerSuspected(int brokerId) {
     runOnReplicas(replica -> replica.onPeerSuspected(brokerId));

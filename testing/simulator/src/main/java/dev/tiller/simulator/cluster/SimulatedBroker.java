@@ -141,7 +141,7 @@ public final class SimulatedBroker {
     BrokerEnvironment environment =
         new BrokerEnvironment(
             List.copyOf(loops),
-            loops.get(0),
+            hardware == null ? loops.get(0) : process.createThread(LOOP_WAKEUP_NANOS),
             shared.network(),
             CLIENT_LIMITS,
             createDiskThread(),

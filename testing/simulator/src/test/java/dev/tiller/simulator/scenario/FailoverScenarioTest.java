@@ -6,6 +6,7 @@ import static dev.tiller.simulator.scenario.Pipeline.OUTPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Producer;
+import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerClient;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.ArrayList;
@@ -73,6 +74,38 @@ class FailoverScenarioTest {
     pipeline.runForMs(4000);
 
     assertThat(pipeline.listReplicas(INPUT).get(0)).isEqualTo(replicas.get(0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createPipelines")
+  void leaderThatIsPausedRepeatedlyTransfersItsLeadership(Pipeline pipeline) {
+    SimulatedBroker leader = pipeline.listReplicas(INPUT).get(0);
+
+    // No silence reaches the peers' timeout.
+    for (int count = 0; count < 8; count++) {
+      leader.getProcess().pauseForMs(120);
+      pipeline.runForMs(200);
+    }
+    pipeline.runForMs(1000);
+
+    assertThat(pipeline.listReplicas(INPUT).get(0)).isNotEqualTo(leader);
+  }
+
+  @ParameterizedTest
+  @MethodSource("createPipelines")
+  void grantThatTheFailedLeaderNeverDeliveredIsRepeatedPromptly(Pipeline pipeline) {
+    List<ReceivedMessage> deliveries = new ArrayList<>();
+    Pipeline.Application worker = pipeline.startApplication();
+    worker.client().newWorker(INPUT).start((message, transaction) -> deliveries.add(message));
+    pipeline.runForMs(2000);
+    SimulatedBroker leader = pipeline.listReplicas(INPUT).get(0);
+    pipeline.blockPath(leader.getProcess(), worker.getProcess(), 8000);
+    pipeline.saveMessages(KEY, "a");
+
+    leader.crashProcess(true);
+    pipeline.runForMs(MAX_STALL_MS);
+
+    assertThat(deliveries).hasSize(1);
   }
 
   /** Sends just after the fault, and awaits the output of that message's commit. */

@@ -76,8 +76,7 @@ public final class FailoverStormScenario implements Scenario {
       LoadResult result = report.expectVerified(run.finishAndVerify());
       report.expectAtLeast(
           "storm.original_token_percent", 100 * (1 - result.redeliveries() / heldCount), 99.9);
-      report.expectAtMost(
-          "storm.max_stall_ms", result.lastStep().maxStallMs(), fault == Fault.KILL ? 1000 : 2500);
+      report.expectAtMost("storm.max_stall_ms", result.lastStep().maxStallMs(), 750);
       probe.checkResidentMemory(report, "after_fault");
     }
   }
