@@ -58,3 +58,6 @@ promote a voter that had been answering for 2 s. The partition that followed sto
 `testing/model/voter_demotion.pml`, `DemotionTest` and `DemotionScenarioTest`. `RaftSimulationTest` passed 60,000 seeds with demotions, in which 26,913 disks
 were rolled back, erased or duplicated during one. It and `DemotionTest` both fail for each of the first three rejected rules. Every third seed of the simulator demotes after 0.4 s.
 Its lasting faults require progress, so they now start once every voter is promoted, which must take under 3 s.
+It passed 2,000 fresh seeds with 3,547 demotions, and caught the planted bug `demoted-voter-completes-pair` in 2 of 458.
+
+On three processes of a loaded machine, one was killed or paused, and a second was restarted 15 s later. In three runs, a send to 100 keys was saved 1.6 to 2.2 s after that start.

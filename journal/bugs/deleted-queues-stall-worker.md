@@ -22,4 +22,4 @@ The worker reports a missing queue once, instead of at every repeated lookup. Py
 
 ## Test
 
-`AdminTest.subscriptionWithADeletedQueueServesItsOthersAndThenReportsIt`.
+`AdminTest.subscriptionWithADeletedQueueServesItsOthersAndThenReportsIt`. On three processes, a message of the remaining queue now waited at most 64 ms during 30,000 deletions.
