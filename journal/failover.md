@@ -82,3 +82,29 @@ An irrelevant setting moves the unchanged code almost as much. At `--rate 1800`,
 | Unchanged, `control.heartbeat-interval-ms` 480; 520 | 3,492; 3,475 | 1.7; 2.0 |
 | Separate heartbeats | 3,472 | 2.1 |
 | Chosen design without; with alternation | 3,462; 3,433 | 3.0; 3.0 |
+
+## Gray failures
+
+| Fault | Cause | Change | Result |
+|---|---|---|---|
+| A leader sends but receives nothing | It stepped down after 1 s, and its followers then waited for their own timeout. | Its pre-vote tells them. | p99 of 1,000 Raft seeds: 2.4 s before, under 1.3 s now |
+| Pauses of 180 ms in every 270 | No silence reaches the timeout, and the controller reacts after 5 s or never. | A broker that lost 400 ms of a second transfers its leaderships. | Four seeds at `--rate 600`: 970 to 1,411 before, 297 to 558 now |
+| A forwarder is slow but answers | Only a failure was noticed. | A transfer that takes 100 ms causes a ping. After 200 ms more, its transfers are repeated directly. | `ForwardingScenarioTest` |
+| The controller's leader is silent | Agents waited for their own timeout, so the status waited 1.5 s after each election for their heartbeats. | They receive the announcement, and it waits 0.8 s. | `BrokerFaultTest` |
+
+- A pre-vote in the tick of the step-down failed in one seed of ten: that tick's heartbeat could arrive after it. It now waits for one tick.
+- Pauses are measured on the control loop, without the time in which it ran or waited for a core. An overloaded or throttled broker would otherwise pass its load on to the next.
+- Only a third of the forwarders can be avoided as slow, because direct connections would add to an overload.
+
+## Remedies without a gain
+
+| Remedy | Result |
+|---|---|
+| Sending to the deferred voter after three mean commit waits, at least 20 ms, instead of 100: [failover-hedge.patch](failover-hedge.patch) | With `--pause 80/500`, p99 was 142 to 161 ms instead of 142 to 167, and 4% fewer bytes were omitted. The same broker's leaderships stall for longer than its followers. |
+| Huge pages for native memory, `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | Sockets closed 55 and 67 ms after SIGKILL, against 44 and 56. About 400 MB stayed in small pages either way. |
+| No speculative compilation, `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | One run each on a loaded machine: a pause stalled 506 ms instead of 563, and a kill 279 instead of 222. |
+
+## The simulator's bound
+
+`StallMonitor` fails a seed whose shard lacks a working leader for 3 s while a majority is verified, responsive and connected. In 300 seeds, 30 such stalls reached 1 s and three reached 1.7 s.
+The only one above 2 s was the monitor's error: a shorter block of a link does not release the frames that a longer one holds. The planted bug `leader-without-quorum-stays` fails 2 of 44 seeds.

@@ -44,3 +44,4 @@ With both thresholds removed, so that every silent connection became dormant at 
 
 With one delivery per worker every 10 s, connections rarely became dormant: 2,000 clients on ten brokers exchanged 10.6 packets a second each. [Announced leader changes](failover.md)
 replaced the watches of followers, and need no idle period first. A connection still sends one ping per eight frames of deliveries, so the failure of a busy link is found as before.
+With 200 simulated clients on ten brokers and that rate of deliveries, pings and watches fell from 7.2 to 1.2 packets a second for each.

@@ -195,6 +195,8 @@ class BackupScenarioTest {
   @ScenarioTest
   void brokerWithFullDiskReleasesItsSnapshotsToTheOthers(Pipeline source) {
     saveMebibytes(source, 6);
+    // A replica that is being replaced during the cut has no snapshot of it.
+    source.createInspector().awaitEqualReplicas();
     CompletableFuture<BackupProgress> backup =
         source.getAdmin().createBackup(SimulatedCluster.BACKUP_LOCATION, MIB, progress -> {});
     source.runForMs(2000);
