@@ -22,6 +22,9 @@ final class CheckpointScheduler {
   /** Ticks between attempts to free space on a full disk. */
   private static final int RECLAIM_INTERVAL_TICKS = 20;
 
+  /** The log for absent followers may take one part in this many of the space above the reserve. */
+  private static final int ARCHIVE_DIVISOR = 4;
+
   private static final long MIN_BUFFER_BYTES = 1 << 20;
 
   private final HostContext host;
@@ -201,10 +204,21 @@ final class CheckpointScheduler {
       retainedPosition = Math.min(retainedPosition, loop.getUnreplicatedPosition());
     }
     retainedPosition = Math.max(retainedPosition, wal.getAppendPosition() - getMaxRetainedBytes());
-    long position = Math.min(releasablePosition, retainedPosition);
-    if (position > wal.getReleasedPosition()) {
-      wal.release(position);
+    long position =
+        Math.max(wal.getReleasedPosition(), Math.min(releasablePosition, retainedPosition));
+    wal.release(position, findArchivePosition(position));
+  }
+
+  /** Released records stay readable for absent followers, in part of the space that is left. */
+  private long findArchivePosition(long releasedPosition) {
+    long position = releasedPosition;
+    for (ReplicaLoop loop : host.loops) {
+      position = Math.min(position, loop.getArchivePosition());
     }
+    long archivedBytes = wal.getReleasedPosition() - wal.getReadablePosition();
+    long spareBytes = host.disk.getBytesAboveReserve();
+    long maxBytes = spareBytes == 0 ? 0 : spareBytes / ARCHIVE_DIVISOR + archivedBytes / ARCHIVE_DIVISOR;
+    return Math.max(position, releasedPosition - maxBytes);
   }
 
   /** Buffered rows count as used disk space, so a small volume allows only few of them. */

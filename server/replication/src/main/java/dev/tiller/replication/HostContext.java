@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.recovery.Recovery;
@@ -95,8 +96,16 @@ final class HostContext {
     if (!disk.isFull()) {
       return 0;
     }
-    int replicaCount = loops.stream().mapToInt(ReplicaLoop::getReplicaCount).sum();
-    return disk.computeDrainBytesPerMs(Math.max(1, replicaCount));
+    return disk.computeDrainBytesPerMs(countReplicas());
+  }
+
+  /** Returns how many released entries a replica may keep. All take at most a write buffer's memory. */
+  long getMaxArchivedEntryCount() {
+    return settings.checkpoints().bufferBytes() / EntryPositions.BYTES_PER_ENTRY / countReplicas();
+  }
+
+  private int countReplicas() {
+    return Math.max(1, loops.stream().mapToInt(ReplicaLoop::getReplicaCount).sum());
   }
 
   /** Runs {@code task} on a shard's loop, assigning one if the shard has none. */

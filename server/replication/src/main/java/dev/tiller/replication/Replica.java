@@ -62,6 +62,7 @@ final class Replica {
   final ReplicaRepair repair;
   private final DemotionDriver demotionDriver;
   final RangeChangeGate rangeChangeGate;
+  final LogArchive logArchive;
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;
@@ -95,6 +96,7 @@ final class Replica {
             claim);
     positions = shard.log.getPositions();
     positions.truncateAfter(node.getLastIndex());
+    logArchive = new LogArchive(node, positions, host.storage.getWal());
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
     snapshotSenders = new SnapshotSenders(this);
     splitDriver = new SplitDriver(this);
@@ -329,10 +331,7 @@ final class Replica {
     if (shard.log.completeRelocation()) {
       host.metrics.relocations.increment();
     }
-    long releasedIndex = positions.removeBefore(host.storage.getWal().getReleasedPosition());
-    if (releasedIndex > 0) {
-      node.compactLog(releasedIndex);
-    }
+    logArchive.compactLog(rows.getStoredBytes(), host.getMaxArchivedEntryCount());
     node.onTick();
     rows.releaseEntries(loop.eventLoop.getMonotonicMs(), releaseHandler);
     deferredAppends.onTick();

@@ -60,6 +60,7 @@ final class ReplicaLoop {
   private long tickCount;
   private long stallIntervalCount;
   private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
+  private volatile long archivePosition = EntryPositions.NO_POSITION;
   private volatile boolean isReady;
   private volatile boolean hasAbsentPeer = true;
   private volatile int replicaCount;
@@ -98,6 +99,11 @@ final class ReplicaLoop {
   /** Returns the lowest WAL position that a peer may need. Callable from any thread. */
   long getUnreplicatedPosition() {
     return unreplicatedPosition;
+  }
+
+  /** Returns the lowest WAL position from which a follower, even an absent one, can catch up. */
+  long getArchivePosition() {
+    return archivePosition;
   }
 
   /** Returns whether every replica was caught up at the last tick. Callable from any thread. */
@@ -225,6 +231,7 @@ final class ReplicaLoop {
             unreplicatedPosition,
             Math.min(
                 replica.getUnreplicatedPosition(), replica.snapshotSenders.getNeededPosition()));
+    archivePosition = Math.min(archivePosition, replica.logArchive.findNeededPosition());
     reportFlushes();
     replica.advance();
   }
@@ -319,6 +326,7 @@ final class ReplicaLoop {
     }
     shards.listShards().forEach(LocalShard::onTick);
     long position = EntryPositions.NO_POSITION;
+    long followerPosition = EntryPositions.NO_POSITION;
     boolean areAllCaughtUp = true;
     boolean isAnyPeerAbsent = false;
     List<Replica> replicas = shards.listReplicas();
@@ -326,10 +334,12 @@ final class ReplicaLoop {
     for (Replica replica : replicas) {
       position = Math.min(position, replica.getUnreplicatedPosition());
       position = Math.min(position, replica.snapshotSenders.getNeededPosition());
+      followerPosition = Math.min(followerPosition, replica.logArchive.findNeededPosition());
       areAllCaughtUp &= replica.isCaughtUp();
       isAnyPeerAbsent |= replica.hasAbsentPeer();
     }
     unreplicatedPosition = position;
+    archivePosition = followerPosition;
     unappliedBytes = replicas.stream().mapToLong(Replica::countUnappliedBytes).sum();
     isReady = areAllCaughtUp;
     hasAbsentPeer = isAnyPeerAbsent;

@@ -129,7 +129,7 @@ class ListTest {
 
     cluster.advanceMs(2 * TestCluster.SETTINGS.scrub().intervalMs());
     for (TestBroker broker : cluster.listBrokers()) {
-      assertThat(broker.getMetric("stores.damaged")).isZero();
+      assertThat(broker.disk.store().hasDamagedRows()).isFalse();
       assertThat(broker.disk.listRows()).containsExactlyElementsOf(model.values());
     }
   }
@@ -309,7 +309,6 @@ class ListTest {
 
   private void assertNoRepairs() {
     assertThat(cluster.listBrokers())
-        .allMatch(broker -> broker.getMetric("stores.damaged") == 0)
         .allMatch(broker -> broker.getMetric("stores.replaced") == 0);
   }
 

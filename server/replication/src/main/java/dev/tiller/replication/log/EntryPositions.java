@@ -1,5 +1,6 @@
 package dev.tiller.replication.log;
 
+import java.util.Arrays;
 import dev.tiller.replication.rows.PayloadLocation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,8 +10,14 @@ public final class EntryPositions {
   /** Stands for the position of an entry that does not exist yet. */
   public static final long NO_POSITION = Long.MAX_VALUE;
 
+  /** The memory of an entry, with the spare capacity of growing arrays. */
+  public static final int BYTES_PER_ENTRY = 32;
+
   private final LongArrayList positions = new LongArrayList();
-  private final IntArrayList sizes = new IntArrayList();
+
+  /** The running total of the sizes before each entry, and after the last. */
+  private final LongArrayList sizeTotals = LongArrayList.of(0);
+
   private final IntArrayList payloadOffsets = new IntArrayList();
   private long firstIndex;
 
@@ -20,11 +27,11 @@ public final class EntryPositions {
       firstIndex = index;
     }
     positions.size(toOffset(index));
-    sizes.size(toOffset(index));
+    sizeTotals.size(toOffset(index) + 1);
     payloadOffsets.size(toOffset(index));
     positions.add(location.recordPosition());
     payloadOffsets.add(location.offset());
-    sizes.add(sizeBytes);
+    sizeTotals.add(sizeTotals.topLong() + sizeBytes);
   }
 
   public boolean containsEntry(long index) {
@@ -56,25 +63,36 @@ public final class EntryPositions {
 
   /** Returns the total size of the entries after {@code index}. */
   public long getBytesAfter(long index) {
-    long sizeBytes = 0;
-    for (long next = Math.max(index + 1, firstIndex); next <= getLastIndex(); next++) {
-      sizeBytes += sizes.getInt(toOffset(next));
-    }
-    return sizeBytes;
+    long nextIndex = Math.max(index + 1, firstIndex);
+    return containsEntry(nextIndex) ? sizeTotals.topLong() - sizeTotals.getLong(toOffset(nextIndex)) : 0;
+  }
+
+  /** Returns the total size of the first {@code entryCount} entries. */
+  public long getBytesOfFirst(int entryCount) {
+    return sizeTotals.getLong(entryCount) - sizeTotals.getLong(0);
+  }
+
+  /** Returns the number of entries before {@code position}. */
+  public int countBefore(long position) {
+    int offset = Arrays.binarySearch(positions.elements(), 0, positions.size(), position);
+    return offset < 0 ? -offset - 1 : offset;
   }
 
   /** Forgets the entries before {@code position}; returns the last one's index, or 0 if none. */
   public long removeBefore(long position) {
-    int count = 0;
-    while (count < positions.size() && positions.getLong(count) < position) {
-      count++;
-    }
+    int count = countBefore(position);
     if (count == 0) {
       return 0;
     }
     positions.removeElements(0, count);
-    sizes.removeElements(0, count);
+    sizeTotals.removeElements(0, count);
     payloadOffsets.removeElements(0, count);
+    if (positions.size() < count) {
+      // The memory of a long absence is not needed again soon.
+      positions.trim();
+      sizeTotals.trim();
+      payloadOffsets.trim();
+    }
     firstIndex += count;
     return firstIndex - 1;
   }
@@ -84,7 +102,7 @@ public final class EntryPositions {
     if (index < getLastIndex()) {
       int count = toOffset(Math.max(index + 1, firstIndex));
       positions.size(count);
-      sizes.size(count);
+      sizeTotals.size(count + 1);
       payloadOffsets.size(count);
     }
   }
@@ -101,7 +119,7 @@ public final class EntryPositions {
         index <= maxIndex && containsEntry(index) && sizeBytes < maxBytes;
         index++) {
       selected.add(positions.getLong(toOffset(index)));
-      sizeBytes += sizes.getInt(toOffset(index));
+      sizeBytes += sizeTotals.getLong(toOffset(index) + 1) - sizeTotals.getLong(toOffset(index));
     }
     return selected.toLongArray();
   }

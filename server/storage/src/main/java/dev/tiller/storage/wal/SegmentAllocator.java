@@ -56,6 +56,7 @@ final class SegmentAllocator implements AutoCloseable {
 
   private volatile boolean isSpaceScarce;
   private volatile long releasedPosition;
+  private volatile long readablePosition;
   private volatile boolean allocationFailed;
   private volatile boolean useMinimumSegments;
 
@@ -73,6 +74,7 @@ final class SegmentAllocator implements AutoCloseable {
     this.replayCandidates = new ArrayDeque<>(recovered.replayCandidates());
     this.writePosition = recovered.endPosition();
     this.releasedPosition = files.getManifest().getReleasedPosition();
+    this.readablePosition = releasedPosition;
     this.nextFileId =
         Streams.stream(files.getManifest().listAllSegments())
                 .mapToLong(Segment::fileId)
@@ -87,6 +89,10 @@ final class SegmentAllocator implements AutoCloseable {
 
   long getReleasedPosition() {
     return releasedPosition;
+  }
+
+  long getReadablePosition() {
+    return readablePosition;
   }
 
   boolean hasAllocationFailed() {
@@ -114,8 +120,15 @@ final class SegmentAllocator implements AutoCloseable {
     }
   }
 
-  synchronized void release(long position) {
+  synchronized void release(long position, long newReadablePosition) {
+    if (position <= releasedPosition && newReadablePosition <= readablePosition) {
+      return;
+    }
+    if (newReadablePosition > readablePosition && readablePosition < releasedPosition) {
+      onSegmentsDropped();
+    }
     releasedPosition = Math.max(releasedPosition, position);
+    readablePosition = Math.max(readablePosition, newReadablePosition);
     awaitingSpace &= !hasReleasedSegment();
     scheduleTask();
   }
@@ -250,7 +263,9 @@ final class SegmentAllocator implements AutoCloseable {
     Manifest manifest = files.getManifest();
     long replayPosition = manifest.replayPosition();
     long maxEndPosition;
+    long keptPosition;
     synchronized (this) {
+      keptPosition = readablePosition;
       boolean isDue = hasReleasedSegment() || hasDroppedSegments;
       while (hasReleasedSegment()) {
         replayPosition = replayCandidates.removeFirst();
@@ -271,7 +286,7 @@ final class SegmentAllocator implements AutoCloseable {
     for (Segment segment : manifest.listAllSegments()) {
       if (segment.getEndPosition() > replayPosition) {
         retained.add(segment);
-      } else if (references.isRetained(segment)) {
+      } else if (segment.getEndPosition() > keptPosition || references.isRetained(segment)) {
         archived.add(segment);
       } else if (endPosition < maxEndPosition) {
         reused.add(new Segment(segment.fileId(), endPosition, segment.sizeBytes()));

@@ -144,6 +144,11 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
   }
 
   /** Returns the position before which records are unavailable, or zero if there are none. */
+  public long getReadablePosition() {
+    return allocator.getReadablePosition();
+  }
+
+  /** Returns the position before which records need not be replayed, or zero if there are none. */
   public long getReleasedPosition() {
     return allocator.getReleasedPosition();
   }
@@ -202,12 +207,17 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
 
   /** Allows the space of the records before {@code position} to be reused, unless referenced. */
   public void release(long position) {
+    release(position, position);
+  }
+
+  /** Does the same, but keeps the records from {@code readablePosition} until the log closes. */
+  public void release(long position, long readablePosition) {
     if (position > appendPosition) {
       throw new IllegalArgumentException(
           "release position " + position + " exceeds append position " + appendPosition);
     }
     if (!stopped) {
-      allocator.release(position);
+      allocator.release(position, readablePosition);
     }
   }
 
@@ -227,14 +237,14 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     if (ascendingPositions.length == 0) {
       return List.of();
     }
-    if (ascendingPositions[0] < getReleasedPosition()) {
+    if (ascendingPositions[0] < getReadablePosition()) {
       return null;
     }
     try {
       return readRecords(ascendingPositions);
     } catch (StorageException e) {
       // A concurrent release may have deleted or overwritten the segment during the read.
-      if (ascendingPositions[0] < getReleasedPosition()) {
+      if (ascendingPositions[0] < getReadablePosition()) {
         return null;
       }
       throw e;
