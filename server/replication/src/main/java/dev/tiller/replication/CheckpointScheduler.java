@@ -217,7 +217,8 @@ final class CheckpointScheduler {
     }
     long archivedBytes = wal.getReleasedPosition() - wal.getReadablePosition();
     long spareBytes = host.disk.getBytesAboveReserve();
-    long maxBytes = spareBytes == 0 ? 0 : spareBytes / ARCHIVE_DIVISOR + archivedBytes / ARCHIVE_DIVISOR;
+    long maxBytes =
+        spareBytes == 0 ? 0 : spareBytes / ARCHIVE_DIVISOR + archivedBytes / ARCHIVE_DIVISOR;
     return Math.max(position, releasedPosition - maxBytes);
   }
 

@@ -4,6 +4,7 @@ import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.raft.RaftNode;
+import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.CutSnapshots;
@@ -99,7 +100,9 @@ final class HostContext {
     return disk.computeDrainBytesPerMs(countReplicas());
   }
 
-  /** Returns how many released entries a replica may keep. All take at most a write buffer's memory. */
+  /**
+   * Returns how many released entries a replica may keep. All take at most a write buffer's memory.
+   */
   long getMaxArchivedEntryCount() {
     return settings.checkpoints().bufferBytes() / EntryPositions.BYTES_PER_ENTRY / countReplicas();
   }

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,23 @@ class ListTest {
     assertThat(follower.getMetric("wal.copied.bytes")).isEqualTo(50L * survivors.size());
     assertThat(follower.disk.listRows()).isEqualTo(survivors);
     assertThat(scanRows()).isEqualTo(survivors);
+  }
+
+  @Test
+  void pagesOfOneListShareSeeksAndSeeLaterCheckpoints() {
+    insertRows(ROWS.subList(0, 50));
+    cluster.awaitCheckpoints();
+    int chunkCount = leader.disk.store().listRows().size();
+    AtomicInteger scannedCount = new AtomicInteger();
+    leader.disk.store().onRowScanned = scannedCount::incrementAndGet;
+
+    ROWS.subList(0, 50)
+        .forEach(row -> assertThat(cluster.await(readRow(row))).isEqualTo(row.value()));
+    assertThat(scannedCount).hasValue(chunkCount);
+
+    insertRows(ROWS.subList(50, 51));
+    cluster.awaitCheckpoints();
+    assertThat(cluster.await(readRow(ROWS.get(50)))).isEqualTo(ROWS.get(50).value());
   }
 
   @Test
@@ -217,13 +235,15 @@ class ListTest {
     assertThat(follower.getMetric("wal.archived.bytes")).isZero();
   }
 
-  @Test
-  void replicasWithDifferentDamagedValuesRepairEachOther() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasThatAllHaveADamagedValueRepairEachOther(boolean isSameBit) {
     storeBacklog();
 
     cluster
         .listBrokers()
-        .forEach(broker -> broker.disk.files().flipBitIn("<00" + broker.id + "0>"));
+        .forEach(
+            broker -> broker.disk.files().flipBitIn("<00" + (isSameBit ? 1 : broker.id) + "0>"));
 
     cluster.waitUntil(
         () ->
@@ -308,8 +328,7 @@ class ListTest {
   }
 
   private void assertNoRepairs() {
-    assertThat(cluster.listBrokers())
-        .allMatch(broker -> broker.getMetric("stores.replaced") == 0);
+    assertThat(cluster.listBrokers()).allMatch(broker -> broker.getMetric("stores.replaced") == 0);
   }
 
   private static Row createRow(int number) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * reused, the chunk has changed since, and is read again. It blocks.
  */
 final class ListScan {
-  /** A scan of the rows as they are stored. It may ignore {@code maxRows}. */
+  /** A scan of the rows as they are stored. It may ignore the limits. */
   @FunctionalInterface
   interface StoredScan {
     ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes);
@@ -74,6 +74,9 @@ final class ListScan {
     long selectedBytes = 0;
     ByteString nextKey = startKey;
     for (KeyValue stored : page.rows()) {
+      if (selected.size() == remainingRowCount || selectedBytes >= remainingBytes) {
+        break;
+      }
       ByteString prefix = ListKeys.getPrefix(stored.key());
       for (ListRow row :
           ListChunk.decode(stored)

@@ -35,6 +35,7 @@ public final class ListStore implements CheckpointStore {
   private final WriteAheadLog wal;
   private final ValueReader valueReader;
   private final ListReader reader;
+  private volatile ChunkCache cache;
   private volatile boolean hasDamagedValue;
 
   /** Takes ownership of {@code store}. */
@@ -43,6 +44,7 @@ public final class ListStore implements CheckpointStore {
     this.wal = wal;
     valueReader = new ValueReader(wal, () -> hasDamagedValue = true);
     reader = new ListReader(store, valueReader);
+    cache = new ChunkCache(store);
   }
 
   public ValueReader getValueReader() {
@@ -120,6 +122,7 @@ public final class ListStore implements CheckpointStore {
     }
     if (!batch.isEmpty()) {
       store.write(batch);
+      cache = new ChunkCache(store);
     }
     return copiedBytes;
   }
@@ -136,6 +139,9 @@ public final class ListStore implements CheckpointStore {
     chunkBatch.finishList();
     if (!stored.isEmpty()) {
       store.write(stored);
+    }
+    if (!listOperations.isEmpty()) {
+      cache = new ChunkCache(store);
     }
   }
 
@@ -167,7 +173,12 @@ public final class ListStore implements CheckpointStore {
   @Override
   public ScanResult scan(
       ByteString startKey, ByteString endKey, int maxRows, long maxBytes, Runnable onProgress) {
-    return reader.scan(startKey, endKey, maxRows, maxBytes, onProgress);
+    return new ListScan(
+            (start, end, rowCount, sizeBytes) ->
+                cache.scan(start, end, rowCount, sizeBytes, onProgress),
+            valueReader,
+            onProgress)
+        .readRows(startKey, endKey, maxRows, maxBytes);
   }
 
   @Override
@@ -189,7 +200,7 @@ public final class ListStore implements CheckpointStore {
     return new ListScan(
             (start, end, rowCount, sizeBytes) ->
                 store.scanWithCorrection(start, end, sizeBytes, references, onDamagedBytes),
-            valueReader,
+            new ValueReader(wal, valueReader.onDamage(), /* correctsBit= */ true),
             () -> {})
         .readRows(startKey, endKey, Integer.MAX_VALUE, maxBytes);
   }

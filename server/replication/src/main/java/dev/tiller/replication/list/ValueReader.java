@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
  * Reads the values that rows have in the WAL. Methods block. Thread-safe.
  *
  * @param onDamage runs before a {@link CorruptionException} for a damaged or missing value
+ * @param correctsBit whether a value with one flipped bit is corrected. Other damage can pass for
+ *     that, so the caller must confirm the values.
  */
-public record ValueReader(PayloadSource log, Runnable onDamage) {
+public record ValueReader(PayloadSource log, Runnable onDamage, boolean correctsBit) {
+  private static final int CRC32C_POLYNOMIAL = 0x82F63B78;
+
   /** For rows that have their values. */
   public static final ValueReader NONE =
       new ValueReader(
@@ -25,6 +29,10 @@ public record ValueReader(PayloadSource log, Runnable onDamage) {
             throw new IllegalStateException("there is no WAL for " + ranges);
           },
           () -> {});
+
+  public ValueReader(PayloadSource log, Runnable onDamage) {
+    this(log, onDamage, /* correctsBit= */ false);
+  }
 
   /** Returns the value of each row, or null where the WAL no longer has its segment. */
   public List<@Nullable ByteString> readValues(List<ListRow> rows, Runnable onProgress) {
@@ -57,9 +65,23 @@ public record ValueReader(PayloadSource log, Runnable onDamage) {
     if (content == null) {
       return null;
     }
-    if (ValueReference.computeChecksum(ByteBuffer.wrap(content)) != reference.checksum()) {
+    int syndrome = ValueReference.computeChecksum(ByteBuffer.wrap(content)) ^ reference.checksum();
+    if (syndrome != 0 && !(correctsBit && correctBit(content, syndrome))) {
       throw reportDamage(reference, "fails its checksum");
     }
     return UnsafeByteOperations.unsafeWrap(content);
+  }
+
+  /** Flips the bit that changes the checksum by {@code syndrome}, if there is one. */
+  private static boolean correctBit(byte[] content, int syndrome) {
+    int change = 1;
+    for (long bit = (long) content.length * Byte.SIZE - 1; bit >= 0; bit--) {
+      change = (change >>> 1) ^ (change & 1) * CRC32C_POLYNOMIAL;
+      if (change == syndrome) {
+        content[(int) (bit / Byte.SIZE)] ^= (byte) (1 << (bit % Byte.SIZE));
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,9 +1,9 @@
 package dev.tiller.replication.log;
 
-import java.util.Arrays;
 import dev.tiller.replication.rows.PayloadLocation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /** The ascending WAL positions and the sizes of consecutive log entries. Not thread-safe. */
 public final class EntryPositions {
@@ -64,7 +64,9 @@ public final class EntryPositions {
   /** Returns the total size of the entries after {@code index}. */
   public long getBytesAfter(long index) {
     long nextIndex = Math.max(index + 1, firstIndex);
-    return containsEntry(nextIndex) ? sizeTotals.topLong() - sizeTotals.getLong(toOffset(nextIndex)) : 0;
+    return containsEntry(nextIndex)
+        ? sizeTotals.topLong() - sizeTotals.getLong(toOffset(nextIndex))
+        : 0;
   }
 
   /** Returns the total size of the first {@code entryCount} entries. */

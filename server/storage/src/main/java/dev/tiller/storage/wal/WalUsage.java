@@ -5,7 +5,8 @@ package dev.tiller.storage.wal;
  *
  * @param retainedBytes the bytes from the released position to the append position
  * @param allocatedBytes the total size of the segment files that are replayed or spare
- * @param archivedBytes the total size of the released segments that are kept for references or readers
+ * @param archivedBytes the total size of the released segments that are kept for references or
+ *     readers
  * @param allocationFailed whether the log could not grow because the disk is full; flushes wait
  *     once the existing segments are used up
  */
