@@ -46,6 +46,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [lease-clock.md](lease-clock.md) | The lease clock |
 | [lease-storms.md](lease-storms.md) | Failover and expiry with 500,000 leases |
 | [load-verification.md](load-verification.md) | Verifying a benchmark by identity |
+| [log-archive.md](log-archive.md) | Catching up from the log after a long absence |
 | [loop-migration.md](loop-migration.md) | Balancing a broker's event loops |
 | [loop-pacing.md](loop-pacing.md) | Pacing event loops |
 | [lost-grants.md](lost-grants.md) | Revoking grants that a worker never received |

@@ -1,7 +1,6 @@
 package dev.tiller.replication;
 
 import dev.tiller.protocol.FeatureLevel;
-import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.log.EntryPositions;

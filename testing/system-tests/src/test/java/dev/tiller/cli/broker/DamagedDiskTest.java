@@ -5,6 +5,7 @@ import static dev.tiller.cli.broker.InProcessCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.primitives.Bytes;
 import dev.tiller.cli.Tiller;
 import dev.tiller.client.Delivery;
@@ -183,6 +184,52 @@ class DamagedDiskTest {
     assertEachMessageIsDeliveredOnce();
     awaitMetric("wal.batches.damaged");
     cluster.awaitReadiness();
+  }
+
+  /** The keys outnumber the ready ones, so the message waits in a tail, and only in the WAL. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void flippedBitInAnArchivedSegmentOfEachWalCostsNoMessage(boolean isSameMessage)
+      throws IOException {
+    cluster.stopBrokers();
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+    try (TillerClient client = cluster.connect();
+        Producer producer = client.openProducer()) {
+      QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(Duration.ofSeconds(10));
+      client.getAdminClient().createQueue("backlog", options).join();
+      for (int round = 0; round < 36; round++) {
+        List<CompletableFuture<?>> sends = new ArrayList<>();
+        for (int index = 0; index < MESSAGES_PER_QUEUE; index++) {
+          String label = createLabel(round, index);
+          sentBodies.add(label.repeat(500));
+          sends.add(producer.send("backlog", label, label.repeat(500).getBytes(UTF_8)));
+        }
+        sends.forEach(CompletableFuture::join);
+        Waiting.sleep(Duration.ofMillis(round < 10 ? 100 : 0));
+      }
+    }
+    awaitMetric("wal.archived.bytes");
+    Waiting.sleep(Duration.ofMillis(300));
+    cluster.stopBrokers();
+    for (int brokerId : BROKER_IDS) {
+      String label = createLabel(15, isSameMessage ? 0 : brokerId);
+      flipBit(cluster.getDataDirectory(brokerId), "segment-", label.repeat(10));
+    }
+
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+
+    awaitMetric("stores.replaced");
+    List<String> bodies = new ArrayList<>();
+    try (TillerClient client = cluster.connect()) {
+      Waiting.waitUntil(
+          () -> {
+            bodies.addAll(commitMessages(client.getLowLevelClient(), "backlog"));
+            return bodies.size() >= sentBodies.size();
+          },
+          TIMEOUT);
+    }
+    assertThat(bodies.size()).isEqualTo(sentBodies.size());
+    assertThat(bodies.stream().sorted().toList()).isEqualTo(sentBodies.stream().sorted().toList());
   }
 
   @Test

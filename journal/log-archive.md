@@ -1,0 +1,22 @@
+# Catching up from the log after a long absence
+
+## Problem
+
+The WAL was kept for 5 s for an absent replica. A broker that was away for 12 s at 5,000 sends/s received all ten of its replicas again, 786 MB. With a backlog of
+an hour, a rolling restart would take days.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+|---|---|
+| A longer `wal-retention-ms` | A restart replays all that is retained. Without a backlog, a minute of log is also far larger than the snapshot that it saves. |
+| Sending only the ranges that differ | It needs checksums of ranges on both sides, and uniform keys change every range. |
+| Archiving for a fixed time | The same waste without a backlog, and too short with a large one. |
+| **Archiving while a shard's released entries are smaller than the shard** | Chosen. It uses the segments that [lists](values-in-the-log.md) keep anyway, and needs no setting. |
+
+The leader names the position that its slowest follower needs, and the broker keeps the WAL from there for all its replicas. A follower that becomes the leader therefore
+usually has the entries too. A new leader does not know how much its predecessor has, so it keeps its whole log until that one answers.
+
+The positions of entries are only in memory. If the leader restarts too, the follower gets a snapshot.
