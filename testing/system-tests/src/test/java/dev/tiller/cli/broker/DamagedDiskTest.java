@@ -5,6 +5,7 @@ import static dev.tiller.cli.broker.InProcessCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.primitives.Bytes;
 import dev.tiller.cli.Tiller;
@@ -212,18 +213,28 @@ class DamagedDiskTest {
     Waiting.sleep(Duration.ofMillis(300));
     cluster.stopBrokers();
     for (int brokerId : BROKER_IDS) {
-      String label = createLabel(15, isSameMessage ? 0 : brokerId);
-      flipBit(cluster.getDataDirectory(brokerId), "segment-", label.repeat(10));
+      // A slow broker copies some messages to its store instead.
+      for (int round = 12; round < 24; round += 3) {
+        String label = createLabel(round, isSameMessage ? 0 : brokerId);
+        flipBit(cluster.getDataDirectory(brokerId), "segment-", label.repeat(10));
+      }
     }
 
     cluster.startBrokers(EARLY_CHECKPOINTS);
 
-    awaitMetric("stores.replaced");
     List<String> bodies = new ArrayList<>();
     try (TillerClient client = cluster.connect()) {
+      Waiting.requireWithin(
+          "the replacement of a store",
+          TIMEOUT,
+          () -> BROKER_IDS.stream().anyMatch(id -> readMetric(client, id, "stores.replaced") > 0));
+      LowLevelClient receiver = client.getLowLevelClient();
       Waiting.waitUntil(
           () -> {
-            bodies.addAll(commitMessages(client.getLowLevelClient(), "backlog"));
+            IntStream.range(0, Math.min(200, sentBodies.size() - bodies.size()))
+                .mapToObj(index -> commitMessagesAsync(receiver, "backlog"))
+                .toList()
+                .forEach(received -> bodies.addAll(received.join()));
             return bodies.size() >= sentBodies.size();
           },
           TIMEOUT);
@@ -319,7 +330,7 @@ class DamagedDiskTest {
           () -> {
             BROKER_IDS.forEach(
                 number ->
-                    bodies.addAll(commitMessages(client.getLowLevelClient(), "queue-" + number)));
+                    bodies.addAll(commitMessagesAsync(client.getLowLevelClient(), "queue-" + number).join()));
             return bodies.size() >= sentBodies.size();
           },
           TIMEOUT);
@@ -363,17 +374,20 @@ class DamagedDiskTest {
     return new CommandResult(exitCode, text.toString());
   }
 
-  private static List<String> commitMessages(LowLevelClient client, String queue) {
+  private static CompletableFuture<List<String>> commitMessagesAsync(LowLevelClient client, String queue) {
     ReceiveOptions options =
         ReceiveOptions.DEFAULT
             .withMaxMessages(MESSAGES_PER_QUEUE)
             .withMaxMessagesPerKey(MESSAGES_PER_QUEUE);
-    List<Delivery> deliveries = client.receive(queue, options).join();
-    deliveries.stream()
-        .map(delivery -> client.commit(delivery.lease(), StateChange.KEEP, List.of()))
-        .toList()
-        .forEach(CompletableFuture::join);
-    return deliveries.stream().map(delivery -> new String(delivery.body(), UTF_8)).toList();
+    return client.receive(queue, options).thenCompose(deliveries -> commitAll(client, deliveries));
+  }
+
+  private static CompletableFuture<List<String>> commitAll(LowLevelClient client, List<Delivery> deliveries) {
+    return CompletableFuture.allOf(
+            deliveries.stream()
+                .map(delivery -> client.commit(delivery.lease(), StateChange.KEEP, List.of()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> deliveries.stream().map(delivery -> new String(delivery.body(), UTF_8)).toList());
   }
 
   private static Path flipBit(Path directory, String fileType, String label) throws IOException {
