@@ -244,7 +244,8 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
    */
   private boolean tryWrite(WriteBatch nativeBatch) throws RocksDBException {
     try (WriteOptions writeOptions = new WriteOptions()) {
-      writeOptions.setDisableWAL(true).setNoSlowdown(true).setMemtableInsertHintPerBatch(true);
+      // An insert hint per batch would lose rows of a batch that has a range deletion.
+      writeOptions.setDisableWAL(true).setNoSlowdown(true);
       database.write(writeOptions, nativeBatch);
       return true;
     } catch (RocksDBException e) {
@@ -260,7 +261,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
    * no background job runs, and each flush request would start one that sleeps for a second. An
    * empty write reports the error without a job.
    */
-  private void requireWritable() {
+  void requireWritable() {
     runUpdate(
         "write",
         () -> {

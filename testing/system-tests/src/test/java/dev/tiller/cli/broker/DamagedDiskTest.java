@@ -5,8 +5,6 @@ import static dev.tiller.cli.broker.InProcessCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.primitives.Bytes;
 import dev.tiller.cli.Tiller;
 import dev.tiller.client.Delivery;
@@ -35,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages real files. There is one queue per broker, and each queue is in a different shard. */
 class DamagedDiskTest {
@@ -330,7 +330,8 @@ class DamagedDiskTest {
           () -> {
             BROKER_IDS.forEach(
                 number ->
-                    bodies.addAll(commitMessagesAsync(client.getLowLevelClient(), "queue-" + number).join()));
+                    bodies.addAll(
+                        commitMessagesAsync(client.getLowLevelClient(), "queue-" + number).join()));
             return bodies.size() >= sentBodies.size();
           },
           TIMEOUT);
@@ -374,7 +375,8 @@ class DamagedDiskTest {
     return new CommandResult(exitCode, text.toString());
   }
 
-  private static CompletableFuture<List<String>> commitMessagesAsync(LowLevelClient client, String queue) {
+  private static CompletableFuture<List<String>> commitMessagesAsync(
+      LowLevelClient client, String queue) {
     ReceiveOptions options =
         ReceiveOptions.DEFAULT
             .withMaxMessages(MESSAGES_PER_QUEUE)
@@ -382,12 +384,15 @@ class DamagedDiskTest {
     return client.receive(queue, options).thenCompose(deliveries -> commitAll(client, deliveries));
   }
 
-  private static CompletableFuture<List<String>> commitAll(LowLevelClient client, List<Delivery> deliveries) {
+  private static CompletableFuture<List<String>> commitAll(
+      LowLevelClient client, List<Delivery> deliveries) {
     return CompletableFuture.allOf(
             deliveries.stream()
                 .map(delivery -> client.commit(delivery.lease(), StateChange.KEEP, List.of()))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> deliveries.stream().map(delivery -> new String(delivery.body(), UTF_8)).toList());
+        .thenApply(
+            unused ->
+                deliveries.stream().map(delivery -> new String(delivery.body(), UTF_8)).toList());
   }
 
   private static Path flipBit(Path directory, String fileType, String label) throws IOException {
