@@ -24,7 +24,6 @@ import dev.tiller.queue.admin.StateLister;
 import dev.tiller.queue.delivery.RunLoader;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.enqueue.GrowthLimiter;
-import dev.tiller.queue.enqueue.LegacyDelayBarrier;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.enqueue.TransferReceiver;
@@ -44,6 +43,8 @@ import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.lease.StateReader;
 import dev.tiller.queue.merge.ShardAbsorber;
 import dev.tiller.queue.merge.ShardRetirer;
+import dev.tiller.queue.migration.LegacyDelayBarrier;
+import dev.tiller.queue.migration.Migrations;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyListener;
@@ -131,8 +132,7 @@ final class QueueShard implements KeyListener {
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
     SendAdmission admission = new SendAdmission(runtime, keys.getQueues(), outbox, quotas);
     transferReceiver =
-        new TransferReceiver(
-            runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
+        new TransferReceiver(runtime, sources, outbox, holds, writer, admission, growth);
     TopicExpander topics = new TopicExpander(runtime, writer, admission, loadSampler);
     producers = new Producers(runtime, metadata, outbox, writer, admission, topics);
     RecordTrimmer recordTrimmer = new RecordTrimmer(runtime, metadata);
@@ -238,7 +238,8 @@ final class QueueShard implements KeyListener {
     components.forEach(component -> component.recoverState(recovery));
     recovery.start(
         () -> {
-          writer.startBackgroundTasks(legacyDelays);
+          writer.getDelayedMessages().resumeQueues();
+          Migrations.startMigrations(runtime, writer, outbox, legacyDelays);
           keys.resumeTimers();
           tickTimer.scheduleWithin(runtime.timing.tickMs());
           onRecovered.run();
@@ -390,6 +391,8 @@ final class QueueShard implements KeyListener {
       retirer.onRetireShard(call);
     } else if (request.hasAbsorbShards()) {
       absorber.onAbsorbShards(call);
+    } else if (request.hasCheckMigrationKey()) {
+      legacyDelays.onCheckMigration(call, request.getCheckMigrationKey());
     } else {
       transferReceiver.onTransfer(call);
     }

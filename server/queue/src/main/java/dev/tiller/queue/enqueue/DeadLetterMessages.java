@@ -90,7 +90,7 @@ public final class DeadLetterMessages {
   }
 
   /** Returns the copy of a message whose route key is negative. */
-  static OutgoingMessage createForInvalidQueue(OutgoingMessage message) {
+  public static OutgoingMessage createForInvalidQueue(OutgoingMessage message) {
     String queueId = Integer.toUnsignedString(RouteKeys.getQueueId(message.getRouteKey()));
     return createUndeliverable(message, "a redrive named the invalid queue ID " + queueId);
   }

@@ -128,7 +128,7 @@ public final class DelayedMessages {
   }
 
   /** Finds the queues with delayed messages in the background, and resumes their work. */
-  void resumeQueues() {
+  public void resumeQueues() {
     DelayIndexRepair repair = new DelayIndexRepair(runtime, queues, rows, steps, timers);
     TableScan.scanTable(
         runtime,

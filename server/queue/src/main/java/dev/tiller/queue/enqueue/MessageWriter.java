@@ -49,15 +49,6 @@ public final class MessageWriter {
             runtime, metadata, keys.getQueues(), editor.getTimerRows(), growth, this);
   }
 
-  /** Starts to store delayed messages as they become due, and to convert rows of data format 1. */
-  public void startBackgroundTasks(LegacyDelayBarrier barrier) {
-    delayedMessages.resumeQueues();
-    new LegacyDelayMigration(runtime, this, outbox)
-        .startMigration(barrier::onLocalMigrationFinished);
-    new LegacyBodyCleaner(runtime).startCleaning();
-    new UnroutableRecordMover(runtime, this, outbox).moveRecords();
-  }
-
   public DelayedMessages getDelayedMessages() {
     return delayedMessages;
   }
@@ -205,7 +196,8 @@ public final class MessageWriter {
     storeMessage(message, RecordView.selectExtras(record));
   }
 
-  void storeRecord(TransferRecord record) {
+  /** Does {@link #storeMessage} for a record that has not been packed. */
+  public void storeRecord(TransferRecord record) {
     storeMessage(MessageView.copyOf(record.getMessage()), RecordView.selectExtras(record));
   }
 

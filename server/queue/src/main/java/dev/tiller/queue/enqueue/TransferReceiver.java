@@ -34,7 +34,6 @@ public final class TransferReceiver {
   private final HoldTracker holds;
   private final MessageWriter writer;
   private final SendAdmission admission;
-  private final LegacyDelayBarrier legacyDelays;
 
   /** Creates a receiver. */
   public TransferReceiver(
@@ -44,8 +43,7 @@ public final class TransferReceiver {
       HoldTracker holds,
       MessageWriter writer,
       SendAdmission admission,
-      GrowthLimiter growth,
-      LegacyDelayBarrier legacyDelays) {
+      GrowthLimiter growth) {
     this.runtime = runtime;
     this.growth = growth;
     this.sources = sources;
@@ -53,7 +51,6 @@ public final class TransferReceiver {
     this.holds = holds;
     this.writer = writer;
     this.admission = admission;
-    this.legacyDelays = legacyDelays;
   }
 
   /** Handles a broker's {@link TransferRequest} that concerns messages. */
@@ -69,8 +66,6 @@ public final class TransferReceiver {
       case QUERY_WATERMARK -> onQueryWatermark(call, request.getQueryWatermark());
       case AWAIT_OUTBOX ->
           outbox.answerWhenAllStored(call, () -> call.respond(Response.newBuilder()));
-      case CHECK_MIGRATION_KEY ->
-          legacyDelays.onCheckMigration(call, request.getCheckMigrationKey());
       default -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
     }
   }

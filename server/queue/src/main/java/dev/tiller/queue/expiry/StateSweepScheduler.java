@@ -2,7 +2,7 @@ package dev.tiller.queue.expiry;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
-import dev.tiller.queue.enqueue.LegacyDelayBarrier;
+import dev.tiller.queue.migration.LegacyDelayBarrier;
 import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;

@@ -1,4 +1,4 @@
-package dev.tiller.queue.enqueue;
+package dev.tiller.queue.migration;
 
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
@@ -40,7 +40,7 @@ public final class LegacyDelayBarrier {
   }
 
   /** A finished migration is permanent, so even a deposed leader's answer is true. */
-  void onCheckMigration(Call call, long routeKey) {
+  public void onCheckMigration(Call call, long routeKey) {
     if (!runtime.range.contains(routeKey)) {
       call.fail(runtime.createWrongShard());
     } else if (!localMigrationFinished) {

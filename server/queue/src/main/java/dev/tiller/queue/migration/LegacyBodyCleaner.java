@@ -1,4 +1,4 @@
-package dev.tiller.queue.enqueue;
+package dev.tiller.queue.migration;
 
 import com.google.common.primitives.Longs;
 import dev.tiller.protocol.wire.AwaitOutbox;

@@ -1,7 +1,10 @@
-package dev.tiller.queue.enqueue;
+package dev.tiller.queue.migration;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.enqueue.DelayedRows;
+import dev.tiller.queue.enqueue.KeyPins;
+import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
