@@ -86,6 +86,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [stale-state.md](stale-state.md) | A state computed from a replaced state |
 | [state-reads.md](state-reads.md) | Reading and checkpointing states |
 | [state-ttl.md](state-ttl.md) | Expiring states |
+| [steady-rate.md](steady-rate.md) | The sustained rate of three brokers |
 | [stored-formats.md](stored-formats.md) | Archives of stored formats |
 | [tails.md](tails.md) | Tails: waiting messages without key rows |
 | [threads.md](threads.md) | Threads on four cores |
