@@ -24,7 +24,16 @@ over when one is late by a sixth of the lease.
 | The thread without time slices | The 64 commits of the example would wait 64 s, and so would a signal. |
 
 A handler that never returns now keeps its lease, as in the other clients. Python's renewer is a thread, which needs the interpreter lock: an extension
-that holds that lock for a whole lease still loses it.
+that holds that lock for a whole lease still loses it, and each of a renewal's system calls waits behind all runnable handlers. One run each, on a loaded machine:
+
+| Worker, with a concurrency of 64 | Lease | Failed attempts |
+|---|---|---|
+| Node.js, 64 calls of 0.3 s | 3 s | 0 |
+| Node.js, 2 calls of 4 s | 1 s | 0 |
+| Python, 64 calls of 0.5 s of CPU | 30 s | 0 |
+| The same | 5 s | **41** |
+
+The last row remains open. It needs a renewer in another process, or a limit on runnable handlers that does not slow those that wait for I/O.
 
 ## Test
 
