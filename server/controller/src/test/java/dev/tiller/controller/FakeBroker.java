@@ -204,7 +204,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         shard.term,
         shard.leaderId,
         new ReplicaStatus.Members(
-            shard.voterIds, shard.getLearnerIds(), shard.membershipIndex, true, false),
+            shard.voterIds, shard.getLearnerIds(), shard.membershipIndex, true, 0),
         !unverifiedShardIds.contains(shard.shardId),
         damagedShardIds.contains(shard.shardId),
         ReplicaStatus.Stall.NONE,

@@ -45,7 +45,7 @@ final class ReplicaStatuses {
             membership.getLearnersList(),
             membership.getIndex(),
             membership.getIndex() <= status.commitIndex(),
-            membership.hasDemotion()),
+            status.membership().getDemotion().getVoterId()),
         replica.isVerified(),
         replica.hasDamagedRows(),
         role == Role.LEADER ? findStall(replica) : Stall.NONE,

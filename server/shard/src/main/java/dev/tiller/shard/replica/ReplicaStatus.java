@@ -51,14 +51,14 @@ public record ReplicaStatus(
    *
    * @param index increases with each change of one shard's committed membership
    * @param committed false while the change can still be undone by an election
-   * @param hasDemotedVoter whether every quorum needs the two other voters
+   * @param demotedVoterId the voter without which this replica's log forms quorums, or 0
    */
   public record Members(
       List<Integer> voterIds,
       List<Integer> learnerIds,
       long index,
       boolean committed,
-      boolean hasDemotedVoter) {}
+      int demotedVoterId) {}
 
   /** A voter that does not count towards an ordinary quorum. */
   public record AwaitedBroker(int brokerId, WaitReason reason) {}

@@ -91,7 +91,7 @@ public final class ReplicaInspector {
                 replicas != null
                     && replicas.stream()
                         .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
-                        .noneMatch(replica -> replica.membership().hasDemotedVoter()));
+                        .noneMatch(replica -> replica.membership().demotedVoterId() != 0));
   }
 
   /** Returns whether a broker's metadata has every shard with the replicas that it has now. */

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /**
  * Fails the seed if a shard has no working leader for {@link #MAX_STALL_MS} while a majority of its
- * voters is healthy and connected.
+ * voters is healthy and connected. A demoted voter does not count.
  */
 final class StallMonitor {
   /** Covers the longest election timeout, after a leader has taken 1 s to step down. */
@@ -135,7 +135,12 @@ final class StallMonitor {
 
   private static boolean isMajority(Replica observer, List<Replica> replicas) {
     List<Integer> voterIds = observer.status().membership().voterIds();
-    return 2 * replicas.stream().map(Replica::brokerId).filter(voterIds::contains).count()
+    int demotedId = observer.status().membership().demotedVoterId();
+    return 2
+            * replicas.stream()
+                .map(Replica::brokerId)
+                .filter(id -> id != demotedId && voterIds.contains(id))
+                .count()
         > voterIds.size();
   }
 
