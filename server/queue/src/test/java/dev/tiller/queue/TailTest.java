@@ -22,12 +22,15 @@ import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Messages that wait in a queue's tail, and every operation that must see them. */
 class TailTest {
@@ -71,6 +74,23 @@ class TailTest {
     defaults.sendToKeys(DISPATCH, "late", 10, 0);
 
     assertThat(defaults.getShard(DISPATCH).countRows(Tables.TAIL)).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 1", "700, 2", "3000, 8"})
+  void slowerTailHasFewerPartitions(int earlyCount, int partitionCount) {
+    TestCluster defaults = new TestCluster();
+    defaults.sendToKeys(DISPATCH, "early", earlyCount, 0);
+    defaults.loop.advanceMs(TestCluster.TIMING.tickMs());
+
+    defaults.sendToKeys(DISPATCH, "late", 100, 0);
+
+    assertThat(
+            defaults.getShard(DISPATCH).rows.keySet().stream()
+                .filter(key -> key.table() == Tables.TAIL)
+                .map(RowKey::routeKey)
+                .distinct())
+        .hasSize(partitionCount);
   }
 
   @Test

@@ -171,7 +171,7 @@ public final class KeyEditor {
       Arrays.setAll(lease.bodyNumbers, index -> messages.get(index).attributes().getBodyNumber());
     }
     entry.lease = lease;
-    entry.cacheHeadRow(null, runtime.deliveryMemory);
+    entry.cacheHeadRow(null, runtime.prefetchMemory);
     addLeasedCount(entry, lease.tokenCount);
   }
 

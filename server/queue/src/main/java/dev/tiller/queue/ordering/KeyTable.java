@@ -365,7 +365,7 @@ public final class KeyTable {
       entry.chargeMemory(null);
       if (entry.pinCount == 0 && entry.uncommittedBatch == 0) {
         index.removeEntry(entry);
-        entry.cacheHeadRow(null, runtime.deliveryMemory);
+        entry.cacheHeadRow(null, runtime.prefetchMemory);
         entry.queue.unlinkResidentKey(entry);
         timers.setTimer(entry, 0);
         if (entry.queue.spilledKeyCount != null) {

@@ -130,7 +130,11 @@ public final class QueueTable {
   public void evictDeletedQueues() {
     queues
         .values()
-        .removeIf(queue -> queue.hasNoKeys() && runtime.catalog.isDeleted(queue.queueId));
+        .removeIf(
+            queue ->
+                queue.hasNoKeys()
+                    && queue.getPartitions().isEmpty()
+                    && runtime.catalog.isDeleted(queue.queueId));
     reportQueueCount(queues.size());
   }
 

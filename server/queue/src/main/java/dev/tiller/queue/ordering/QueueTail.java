@@ -1,6 +1,7 @@
 package dev.tiller.queue.ordering;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import dev.tiller.shard.KeyRange;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * are partitioned by route key, so that a split between two partitions moves none of them.
  */
 public final class QueueTail {
-  /** A new partition has at most this fraction of the queue's route keys in the shard. */
-  private static final int PARTITION_COUNT = 8;
+  private static final int MAX_PARTITION_COUNT = 8;
+
+  /** A slower tail has fewer partitions, since each needs reads of its own. */
+  private static final int MIN_PARTITION_MESSAGES_PER_S = 500;
 
   /**
    * Runs {@code action} once the messages with arrival numbers below {@code endNumber} have been
@@ -52,8 +55,14 @@ public final class QueueTail {
 
   boolean taskScheduled;
 
+  /** A key may have a {@link KeyEntry#headRow}. */
+  boolean hasCachedHeads;
+
   /** The last batch that admitted a message, or 0. */
   long lastAdmissionBatch;
+
+  /** A new partition has at most this fraction of the queue's route keys in the shard. */
+  private int partitionCount = MAX_PARTITION_COUNT;
 
   private long storedEndKey = Long.MAX_VALUE;
 
@@ -106,11 +115,18 @@ public final class QueueTail {
     return partitions.stream().mapToLong(TailPartition::getWaitingCount).sum();
   }
 
+  /** Sizes the next partitions for a queue that has got {@code messageCount} in {@code spanMs}. */
+  void setArrivalRate(int messageCount, long spanMs) {
+    long count = 1000L * messageCount / Math.max(1, spanMs) / MIN_PARTITION_MESSAGES_PER_S;
+    partitionCount =
+        (int) Long.highestOneBit(Longs.constrainToRange(count, 1, MAX_PARTITION_COUNT));
+  }
+
   /** Returns the route keys of a new partition for {@code routeKey}, which no partition has. */
   KeyRange chooseRange(KeyRange queueRange, long routeKey) {
     long width =
         LongMath.divide(
-            queueRange.end() - queueRange.start(), PARTITION_COUNT, RoundingMode.CEILING);
+            queueRange.end() - queueRange.start(), partitionCount, RoundingMode.CEILING);
     long start = routeKey - (routeKey - queueRange.start()) % width;
     long end = start + Math.min(width, queueRange.end() - start);
     List<Long> boundaries = new ArrayList<>(splitKeys);

@@ -101,10 +101,21 @@ public final class TailAdmitter implements ShardComponent {
       tail.previousDemandCount = tail.demandCount;
       tail.demandCount = 0;
       tail.windowSize /= 2;
-      if (tail.previousDemandCount == 0 && (!queue.subscribed || !prefetcher.hasMemory())) {
+      if (tail.previousDemandCount == 0
+          && (!queue.subscribed || runtime.prefetchMemory.isHalfExhausted())) {
         tail.partitions.forEach(editor::releasePrefetchedRows);
+        releaseHeadRows(queue);
       }
       requestAdmission(queue);
+    }
+  }
+
+  private void releaseHeadRows(QueueState queue) {
+    if (queue.getTail().hasCachedHeads) {
+      queue.getTail().hasCachedHeads = false;
+      for (KeyEntry entry = queue.firstResidentKey; entry != null; entry = entry.nextInQueue) {
+        entry.cacheHeadRow(null, runtime.prefetchMemory);
+      }
     }
   }
 
@@ -131,7 +142,7 @@ public final class TailAdmitter implements ShardComponent {
       currentQueue = queue;
       admitForcedMessages(queue);
       admitForWorkers(queue);
-      if (queue.subscribed && runtime.deliveryMemory.isExhausted()) {
+      if (queue.subscribed && runtime.prefetchMemory.isExhausted()) {
         releaseMemory(queue);
       }
       currentQueue = null;
@@ -177,7 +188,7 @@ public final class TailAdmitter implements ShardComponent {
     return oldest == null || oldest.prefetchedRows.isEmpty() ? null : oldest;
   }
 
-  /** Admits what has been read, in any order, because grants pause while it takes the memory. */
+  /** Admits what has been read, in any order. Grants then read the messages again. */
   private void releaseMemory(QueueState queue) {
     for (TailPartition partition : queue.getTail().listWaitingPartitions()) {
       while (!partition.prefetchedRows.isEmpty() && canAdmit(queue)) {
@@ -209,7 +220,7 @@ public final class TailAdmitter implements ShardComponent {
       if (partition.prefetchedRows.size() < windowSize
           && !partition.prefetching
           && partition.prefetchedRows.size() < partition.getWaitingCount()
-          && prefetcher.hasMemory()) {
+          && !runtime.prefetchMemory.isExhausted()) {
         prefetcher.requestRows(queue, partition, windowSize);
       }
     }
@@ -268,7 +279,7 @@ public final class TailAdmitter implements ShardComponent {
     PrefetchedRow prefetched = partition.prefetchedRows.remove();
     KeyEntry entry = prefetched.entry();
     QueueTail tail = entry.queue.getTail();
-    runtime.deliveryMemory.releaseBytes(prefetched.getHeapBytes());
+    runtime.prefetchMemory.releaseBytes(prefetched.getHeapBytes());
     tail.copiedBytes += editor.admitMessage(partition, prefetched);
     if (forWorkers) {
       tail.demandCount++;
@@ -279,9 +290,9 @@ public final class TailAdmitter implements ShardComponent {
       if (entry.messageCount == 1) {
         tail.overtakingGrantCount = Math.max(0, tail.overtakingGrantCount - MAX_GRANTS_PER_KEY);
         TailRow row = prefetched.row();
-        if (entry.headTailPosition != 0
-            && runtime.deliveryMemory.fitsInHalf(row.getMessageRowBytes())) {
-          entry.cacheHeadRow(row.getMessageRow(), runtime.deliveryMemory);
+        if (entry.headTailPosition != 0 && !runtime.prefetchMemory.isExhausted()) {
+          tail.hasCachedHeads = true;
+          entry.cacheHeadRow(row.getMessageRow(), runtime.prefetchMemory);
         }
         keys.addKeyIfReady(entry);
       }

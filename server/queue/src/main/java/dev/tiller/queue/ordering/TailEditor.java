@@ -65,6 +65,9 @@ public final class TailEditor {
       return false;
     }
     QueueTail tail = queue.getTail();
+    if (!queue.hasTail()) {
+      tail.setArrivalRate(queue.getReadyKeyCount(), getReadyAgeMs(queue));
+    }
     TailPartition partition = tail.findPartition(routeKey);
     if (partition == null) {
       partition = createPartition(queue, routeKey);
@@ -170,7 +173,7 @@ public final class TailEditor {
     TailPartition partition = entry.getTailPartition();
     partition.removeReference(entry.headTailPosition);
     entry.headTailPosition = 0;
-    entry.cacheHeadRow(null, runtime.deliveryMemory);
+    entry.cacheHeadRow(null, runtime.prefetchMemory);
     keys.markDirty(entry);
     trimIfFinished(entry.queue, partition);
   }
@@ -198,7 +201,7 @@ public final class TailEditor {
   void releasePrefetchedRows(TailPartition partition) {
     while (!partition.prefetchedRows.isEmpty()) {
       TailPartition.PrefetchedRow prefetched = partition.prefetchedRows.remove();
-      runtime.deliveryMemory.releaseBytes(prefetched.getHeapBytes());
+      runtime.prefetchMemory.releaseBytes(prefetched.getHeapBytes());
       keys.releaseKey(prefetched.entry());
     }
   }
@@ -220,10 +223,12 @@ public final class TailEditor {
         readyCount >= runtime.sizes.maxReadyKeys()
             || (readyCount > pageRows / SCARCE_MEMORY_DIVISOR
                 && runtime.cachedKeyMemory.isHalfExhausted())
-            || (readyCount >= pageRows
-                && runtime.loop.getWallClockMs() - queue.getOldestStoredAtMs()
-                    >= runtime.timing.tickMs());
+            || (readyCount >= pageRows && getReadyAgeMs(queue) >= runtime.timing.tickMs());
     return lagging && runtime.catalog.hasFeatureLevel(FeatureLevel.V4);
+  }
+
+  private long getReadyAgeMs(QueueState queue) {
+    return runtime.loop.getWallClockMs() - queue.getOldestStoredAtMs();
   }
 
   /** Every message consumes a number, so the positions exceed those of all earlier partitions. */

@@ -20,8 +20,8 @@ final class TailPrefetcher {
   /** Each partition is read about this often in a tick. */
   private static final int READS_PER_TICK = 4;
 
-  /** Rows are read ahead until half of the delivery memory, less this fraction of it, is used. */
-  private static final int HEADROOM_DIVISOR = 8;
+  /** Reads shrink by this factor once half of the memory is used. */
+  private static final int SCARCE_MEMORY_DIVISOR = 4;
 
   private record Read(QueueState queue, TailPartition partition, int rowCount) {}
 
@@ -44,21 +44,17 @@ final class TailPrefetcher {
     timer = runtime.createTimer(this::startWaitingReads);
   }
 
-  /** Returns whether rows may stay in memory until their admission. */
-  boolean hasMemory() {
-    return runtime.deliveryMemory.fitsInHalf(
-        runtime.deliveryMemory.getLimitBytes() / HEADROOM_DIVISOR);
-  }
-
   int getWindowSize(QueueTail tail) {
     int pageRows = runtime.sizes.pageRows();
     int minSize = Math.max(1, pageRows / MIN_WINDOW_DIVISOR);
-    if (!hasMemory()) {
+    if (runtime.prefetchMemory.isExhausted()) {
       return minSize;
     }
     int demandCount = Math.max(tail.demandCount, tail.previousDemandCount);
     int demandSize = demandCount / READS_PER_TICK / Math.max(1, tail.partitions.size());
-    return Ints.constrainToRange(Math.max(demandSize, tail.windowSize), minSize, pageRows);
+    int size = Math.max(Math.max(demandSize, tail.windowSize), 2 * minSize);
+    int divisor = runtime.prefetchMemory.isHalfExhausted() ? SCARCE_MEMORY_DIVISOR : 1;
+    return Ints.constrainToRange(size / divisor, minSize, pageRows);
   }
 
   /**
@@ -121,7 +117,7 @@ final class TailPrefetcher {
         partition.setHead(prefetched.message());
       }
       partition.prefetchedRows.add(prefetched);
-      runtime.deliveryMemory.addBytes(prefetched.getHeapBytes());
+      runtime.prefetchMemory.addBytes(prefetched.getHeapBytes());
       if (read.queue.subscribed && !prefetched.row().isUnkeyed()) {
         states.prefetchTailState(prefetched.entry());
       }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  * @param pinned what cannot be evicted: leases, blocked keys and outbox records; limits grants
  * @param outbox the part of {@code pinned} that outbox records may take
  * @param cachedKeys ready, parked and backed-off keys; the rest is paged in from their rows
+ * @param prefetched the messages of tails from their reads until their grants
  * @param sends accepted sends until their batch commits
  * @param deliveries runs from the start of their reads until they are written to the connection
  * @param sessions cached producer sessions
@@ -22,6 +23,7 @@ public record QueueMemory(
     MemoryBudget pinned,
     MemoryBudget outbox,
     MemoryBudget cachedKeys,
+    MemoryBudget prefetched,
     MemoryBudget sends,
     MemoryBudget deliveries,
     MemoryBudget sessions,
@@ -60,7 +62,8 @@ public record QueueMemory(
       long totalBytes, int loopCount, MemoryPool subscriptions) {
     MemoryBudget pinned = new MemoryBudget(totalBytes * 44 / 100);
     MemoryBudget outbox = new MemoryBudget(totalBytes * 11 / 100);
-    MemoryBudget cachedKeys = new MemoryBudget(totalBytes * 14 / 100);
+    MemoryBudget cachedKeys = new MemoryBudget(totalBytes * 7 / 100);
+    MemoryBudget prefetched = new MemoryBudget(totalBytes * 7 / 100);
     MemoryBudget sends = new MemoryBudget(getSendBytes(totalBytes));
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
@@ -74,6 +77,7 @@ public record QueueMemory(
                     pinned,
                     outbox,
                     cachedKeys,
+                    prefetched,
                     sends,
                     deliveries,
                     sessions,

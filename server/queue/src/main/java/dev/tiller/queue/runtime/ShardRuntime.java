@@ -56,6 +56,7 @@ public final class ShardRuntime {
   public final MemoryBudget.Account pinnedMemory;
   public final MemoryBudget.Account outboxMemory;
   public final MemoryBudget.Account cachedKeyMemory;
+  public final MemoryBudget.Account prefetchMemory;
   public final MemoryBudget.Account sendMemory;
   public final MemoryBudget.Account deliveryMemory;
   public final MemoryBudget.Account sessionMemory;
@@ -88,6 +89,7 @@ public final class ShardRuntime {
     pinnedMemory = openAccount(memory.pinned());
     outboxMemory = openAccount(memory.outbox());
     cachedKeyMemory = openAccount(memory.cachedKeys());
+    prefetchMemory = openAccount(memory.prefetched());
     sendMemory = openAccount(memory.sends());
     deliveryMemory = openAccount(memory.deliveries());
     sessionMemory = openAccount(memory.sessions());
