@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** A real control agent whose replicas and disk are fakes. */
 final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
@@ -60,6 +61,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   long flushDelayMs;
   boolean running;
   boolean removed;
+  IntPredicate isRetiredShard = shardId -> false;
 
   /** The listen address that this broker reaches instead of an advertised address. */
   final Map<String, String> resolvedAddresses = new HashMap<>();
@@ -303,6 +305,11 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {}
+
+  @Override
+  public void setRetiredShards(IntPredicate isRetired) {
+    isRetiredShard = isRetired;
+  }
 
   @Override
   public long getFreeDiskBytes() {

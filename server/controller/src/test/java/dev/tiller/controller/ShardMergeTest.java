@@ -29,6 +29,25 @@ class ShardMergeTest {
   }
 
   @Test
+  void brokerWithAnErasedDiskKnowsEveryRetiredShard() {
+    createAndDeleteWideQueues(1);
+    cluster.loop.advanceMs(TARGET_MS);
+    FakeBroker broker = cluster.brokers.get(5);
+    broker.killProcess();
+    broker.wipeDisk();
+    broker.isRetiredShard = shardId -> false;
+    broker.startProcess();
+    cluster.loop.advanceMs(2000);
+
+    assertThat(cluster.shards.values())
+        .anyMatch(shard -> shard.isRetired)
+        .allMatch(shard -> broker.isRetiredShard.test(shard.shardId) == shard.isRetired);
+    assertThat(broker.isRetiredShard.test(cluster.shards.size()))
+        .as("the next split's part")
+        .isFalse();
+  }
+
+  @Test
   void shardWithRowsStaysAndAbsorbsItsSuccessors() {
     createAndDeleteWideQueues(1);
     FakeShard used = cluster.shards.get(initialShardIds.size() + 1);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** What the loops of one {@link ReplicaHost} share. Every part is thread-safe. */
@@ -47,6 +48,9 @@ final class HostContext {
 
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
+
+  /** See {@link dev.tiller.shard.replica.ReplicaManager#setRetiredShards}. */
+  volatile IntPredicate isRetiredShard = shardId -> false;
 
   volatile int featureLevel = FeatureLevel.V3;
 

@@ -308,7 +308,7 @@ final class LocalShard {
   }
 
   void onRaftMessage(RaftMessage message) {
-    if (!hasRows() && (isRetired || isBeforeExclusion(message.body()))) {
+    if (isRetiredWithoutRows() || (!hasRows() && isBeforeExclusion(message.body()))) {
       return;
     }
     if (isAwaitingCreation()) {
@@ -327,7 +327,7 @@ final class LocalShard {
 
   void onControlMessage(int senderId, PeerMessage message) {
     Replica receiver = replica;
-    if (receiver == null || isAwaitingCreation()) {
+    if (receiver == null || isAwaitingCreation() || isRetiredWithoutRows()) {
       return;
     }
     switch (message.getBodyCase()) {
@@ -376,6 +376,10 @@ final class LocalShard {
     host.directory.releaseRange(range);
     host.metrics.discardedReplicas.increment();
     LOG.warn("Discarded the damaged replica of shard {}; a healthy quorum has its data", shardId);
+  }
+
+  private boolean isRetiredWithoutRows() {
+    return !hasRows() && (isRetired || host.isRetiredShard.test(shardId));
   }
 
   private boolean isAwaitingCreation() {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Carries the control agent's commands to the loops of their shards. Thread-safe. */
@@ -180,6 +181,11 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {
     host.exclusionIndexes = Map.copyOf(membershipIndexes);
+  }
+
+  @Override
+  public void setRetiredShards(IntPredicate isRetired) {
+    host.isRetiredShard = isRetired;
   }
 
   @Override

@@ -126,6 +126,24 @@ class MissingReplicaTest {
   }
 
   @Test
+  void newDiskDoesNotHelpAStaleLeaderToReviveARetiredShard() {
+    cluster.assertStoresConverge();
+    Disk backup = second.disk.copyDurableState();
+    first.pause();
+    first.isIsolated = true;
+    // These entries stand for the shard's retirement.
+    cluster.incrementCounters(1);
+    startEmpty(third);
+    third.getManager().setRetiredShards(shardId -> shardId == SHARD_ID);
+
+    restoreDisk(second, backup);
+    first.isIsolated = false;
+    first.resume();
+
+    assertShardWaits(SHARD_ID);
+  }
+
+  @Test
   void formerMemberThatSkipsASplitAfterARestoreDoesNotElectAStaleVoter() {
     cluster.assertStoresConverge();
     Disk backup = second.disk.copyDurableState();

@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.ShardRoute;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -58,6 +59,22 @@ final class LocalView {
                 Collectors.toUnmodifiableMap(
                     shard -> shard.getRoute().getShardId(), ShardRecord::getMembershipIndex));
     context.environment().replicas().setExclusionIndexes(membershipIndexes);
+    context.environment().replicas().setRetiredShards(createRetiredShardTest());
+  }
+
+  /**
+   * The test also accepts a split's part whose ID is below a retired one, until the metadata has
+   * it. That only delays its replicas without rows.
+   */
+  private IntPredicate createRetiredShardTest() {
+    int maxRetiredId = context.metadata().getCluster().getMaxRetiredShardId();
+    Map<Integer, Boolean> isRetiredById =
+        context.metadata().getShards().stream()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    shard -> shard.getRoute().getShardId(),
+                    shard -> shard.getRetirement().hasFinalRow()));
+    return shardId -> isRetiredById.getOrDefault(shardId, shardId > 0 && shardId <= maxRetiredId);
   }
 
   void publishRouting() {

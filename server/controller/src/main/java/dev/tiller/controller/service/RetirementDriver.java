@@ -3,6 +3,7 @@ package dev.tiller.controller.service;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.Retirement;
 import dev.tiller.controller.wire.ShardRecord;
@@ -16,6 +17,7 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -179,6 +181,9 @@ final class RetirementDriver {
       store.deleteRecord(tombstone);
       operations.forgetShard(shardId);
     }
+    ClusterRecord cluster = metadata.getCluster();
+    int maxRetiredId = Math.max(cluster.getMaxRetiredShardId(), Collections.max(retiredIds));
+    store.putCluster(cluster.toBuilder().setMaxRetiredShardId(maxRetiredId));
     meters.counter("tiller.controller.merged.shards").increment(run.size());
     LOGGER.info("Shard {} has absorbed the empty shards {}", absorber.getShardId(), retiredIds);
     if (!isMerging(metadata)) {

@@ -6,6 +6,7 @@ import dev.tiller.shard.Row;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * Controls the shard replicas of one broker. Thread-safe; no method blocks.
@@ -92,6 +93,15 @@ public interface ReplicaManager {
    * #start}.
    */
   void setExclusionIndexes(Map<Integer, Long> membershipIndexes);
+
+  /**
+   * Makes this broker ignore the peers of each retired shard of which it has no rows. Otherwise:
+   * (1) a paused leader misses the shard's retirement; (2) a second replica's disk is rolled back;
+   * (3) this broker, whose disk was replaced, completes their quorum as an empty voter.
+   *
+   * @param isRetired takes a shard ID, on any thread
+   */
+  void setRetiredShards(IntPredicate isRetired);
 
   /** Sets the cluster's feature level, from which voters may be demoted. */
   void setFeatureLevel(int featureLevel);
