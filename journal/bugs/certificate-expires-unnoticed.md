@@ -21,4 +21,4 @@ Two related faults were fixed with it:
 
 ## Test
 
-`CertificateReloaderTest`. The new alert was checked once with `promtool test rules`, which CI lacks.
+`CertificateReloaderTest`, and `CertificateRenewalTest` with a process. The new alert was checked once with `promtool test rules`, which CI lacks.

@@ -173,15 +173,12 @@ final class RunCommand implements Callable<Integer> {
 
   private static void monitorCertificate(
       @Nullable CertificateReloader reloader, PrometheusMeterRegistry registry) {
-    Gauge.builder(
-            "tiller.certificate.remaining.seconds",
-            () ->
-                reloader == null
-                    ? Double.POSITIVE_INFINITY
-                    : reloader.getRemainingValidity().toSeconds())
-        .description("The time until the served certificate expires; infinite without TLS")
-        .register(registry);
     if (reloader != null) {
+      Gauge.builder(
+              "tiller.certificate.remaining.seconds",
+              () -> reloader.getRemainingValidity().toSeconds())
+          .description("The time until the served certificate expires")
+          .register(registry);
       reloader.startReloading();
     }
   }

@@ -124,6 +124,8 @@ class HttpAdministrationTest extends HttpFixture {
             .matcher(text)
             .results()
             .map(match -> match.group())
+            // It needs TLS. CertificateRenewalTest reads it.
+            .filter(name -> !name.equals("tiller_certificate_remaining_seconds"))
             .toList();
     String metrics = http.get("/metrics").body() + http.get("/v1/queue-metrics").body();
     assertThat(names)
