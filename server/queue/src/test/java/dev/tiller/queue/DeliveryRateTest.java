@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.getRouteKey;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +61,31 @@ class DeliveryRateTest {
     cluster.getShard(DISPATCH).setReachable(true);
     assertThat(countDeliveries(worker, 2))
         .allSatisfy(count -> assertThat(count).isBetween(90, 110));
+  }
+
+  /** Each shard has a slot or a reservation when the stall begins. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stallOfTheProcessOrOfTheFirstShardCausesNoBurst(boolean stallsProcess) {
+    setRate(1000);
+    // Without keys, the first shard makes no grants that its stall would only delay.
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1));
+    for (int index = 1; index < 16; index++) {
+      cluster.splitShard(RouteKeys.ofHash(DISPATCH, index << 28));
+    }
+    cluster.sendToKeys(DISPATCH, "k", 5000, 0);
+    TestWorker worker = subscribeWorker(1);
+    countDeliveries(worker, 1);
+
+    if (stallsProcess) {
+      cluster.loop.stallMs(1000);
+    } else {
+      cluster.getShard(DISPATCH).store.setCommitsPaused(true);
+      countDeliveries(worker, 1);
+      cluster.getShard(DISPATCH).store.setCommitsPaused(false);
+    }
+
+    assertThat(countDeliveries(worker, 1).get(0)).isBetween(900, 1116);
   }
 
   @Test

@@ -70,9 +70,14 @@ public final class ManualEventLoop implements EventLoop {
     while (!tasks.isEmpty() && tasks.first().dueNanos() <= endNanos) {
       Task task = tasks.first();
       tasks.remove(task);
-      nowNanos = task.dueNanos();
+      nowNanos = Math.max(nowNanos, task.dueNanos());
       task.action().run();
     }
     nowNanos = endNanos;
+  }
+
+  /** Advances the time without running a task, as a pause of the process does. */
+  public void stallMs(long durationMs) {
+    nowNanos += durationMs * 1_000_000;
   }
 }

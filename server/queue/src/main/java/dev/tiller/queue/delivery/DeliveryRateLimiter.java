@@ -113,10 +113,11 @@ final class DeliveryRateLimiter {
       call.fail(failure);
       return;
     }
-    long startMs = reserveSlot(getPermits(queueId), request.getCount(), rate);
     // A deposed leader cannot commit, so it hands out no slot beside those of its successor.
+    // Slots that were reserved before a slow commit would all start together after it.
     runtime.store.afterCommit(
         () -> {
+          long startMs = reserveSlot(getPermits(queueId), request.getCount(), rate);
           long delayMs = Math.max(0, startMs - runtime.loop.getMonotonicMs());
           call.respond(
               Response.newBuilder()
@@ -171,12 +172,18 @@ final class DeliveryRateLimiter {
   }
 
   private void awaitSlot(Permits permits, int count, long delayMs) {
+    // After a stall, the timers of all shards fire together, and their permits must have lapsed.
+    long expiresAtMs = runtime.loop.getMonotonicMs() + Math.max(0, delayMs) + SLOT_MS + TOLERANCE_MS;
     if (delayMs > 0) {
-      runtime.scheduleTask(delayMs, () -> awaitSlot(permits, count, 0));
-      return;
+      runtime.scheduleTask(delayMs, () -> startSlot(permits, count, expiresAtMs));
+    } else {
+      startSlot(permits, count, expiresAtMs);
     }
+  }
+
+  private void startSlot(Permits permits, int count, long expiresAtMs) {
     permits.count += count;
-    permits.expiresAtMs = runtime.loop.getMonotonicMs() + SLOT_MS + TOLERANCE_MS;
+    permits.expiresAtMs = expiresAtMs;
     QueueSubscribers subscribers = requireNonNull(permits.waitingSubscribers);
     permits.waitingSubscribers = null;
     activator.accept(subscribers);
