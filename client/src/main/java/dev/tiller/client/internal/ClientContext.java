@@ -1,5 +1,6 @@
 package dev.tiller.client.internal;
 
+import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.client.Interceptor;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.producer.SendWindow;
@@ -82,6 +83,11 @@ public final class ClientContext {
 
   public RandomGenerator getRandom() {
     return environment.random();
+  }
+
+  /** Returns the secret of a token. Callable on any thread. */
+  public String generateSecret() {
+    return TokenSecrets.generateSecret(environment.secretRandom());
   }
 
   /**
@@ -191,6 +197,7 @@ public final class ClientContext {
             environment.loop(),
             environment.network(),
             environment.random(),
+            environment.secretRandom(),
             environment.handlerExecutor(),
             environment.callbackExecutor(),
             environment.isLoopThread(),

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  * Everything nondeterministic that a client uses.
  *
  * @param random used only on {@code loop}
+ * @param secretRandom generates the secrets of tokens, on any thread
  * @param handlerExecutor the default executor of handlers that may block
  * @param callbackExecutor completes futures, and runs listeners and asynchronous handlers
  * @param isLoopThread whether the calling thread is the one of {@code loop}, which must not block
@@ -26,6 +27,7 @@ public record ClientEnvironment(
     EventLoop loop,
     Network network,
     RandomGenerator random,
+    RandomGenerator secretRandom,
     Executor handlerExecutor,
     CallbackExecutor callbackExecutor,
     BooleanSupplier isLoopThread,
@@ -40,7 +42,12 @@ public record ClientEnvironment(
       Executor handlerExecutor,
       BooleanSupplier isLoopThread,
       Runnable shutdown) {
-    this(loop, network, random, handlerExecutor, Runnable::run, isLoopThread, shutdown);
+    this(loop, network, random, new SecureRandom(), handlerExecutor, Runnable::run, isLoopThread, shutdown);
+  }
+
+  /** Returns a copy whose secrets come from {@code random}, which only a simulation may use. */
+  public ClientEnvironment withPredictableSecrets() {
+    return new ClientEnvironment(loop, network, random, random, handlerExecutor, callbackExecutor, isLoopThread, shutdown);
   }
 
   /**
@@ -57,6 +64,7 @@ public record ClientEnvironment(
         transport.getLoops().get(0),
         transport,
         new SplittableRandom(new SecureRandom().nextLong()),
+        new SecureRandom(),
         handlerPool,
         callbackThread,
         transport::isLoopThread,

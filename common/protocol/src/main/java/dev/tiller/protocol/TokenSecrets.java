@@ -1,5 +1,6 @@
 package dev.tiller.protocol;
 
+import java.util.random.RandomGenerator;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -17,10 +18,10 @@ public final class TokenSecrets {
 
   private TokenSecrets() {}
 
-  /** Returns a new secret. Its prefix lets secret scanners recognize it. */
-  public static String generateSecret() {
+  /** Returns a new secret from a secure {@code random}. Its prefix lets secret scanners recognize it. */
+  public static String generateSecret(RandomGenerator random) {
     byte[] randomBytes = new byte[RANDOM_BYTES];
-    new SecureRandom().nextBytes(randomBytes);
+    random.nextBytes(randomBytes);
     return "tiller_" + Base64.getUrlEncoder().withoutPadding().encodeToString(randomBytes);
   }
 

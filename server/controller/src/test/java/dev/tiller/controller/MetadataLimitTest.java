@@ -1,5 +1,6 @@
 package dev.tiller.controller;
 
+import java.security.SecureRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.controller.metadata.ClusterMetadata;
@@ -95,7 +96,7 @@ class MetadataLimitTest {
             .setCreateToken(
                 CreateToken.newBuilder()
                     .setName(name)
-                    .setSecretHash(TokenSecrets.hashSecret(TokenSecrets.generateSecret()))
+                    .setSecretHash(TokenSecrets.hashSecret(TokenSecrets.generateSecret(new SecureRandom())))
                     .addAllGrants(GRANTS)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.controller;
 
+import java.security.SecureRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.TokenSecrets;
@@ -19,7 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TokenTest {
-  private static final String SECRET = TokenSecrets.generateSecret();
+  private static final String SECRET = TokenSecrets.generateSecret(new SecureRandom());
   private static final TokenGrant SEND_TO_BILLING =
       TokenGrant.newBuilder().setQueuePrefix("billing.").setSend(true).build();
 
@@ -55,7 +56,7 @@ class TokenTest {
     revokeToken();
     assertThat(principals.get(0).hasRight(Principal.Right.SEND, "billing.eu")).isFalse();
 
-    assertThat(createToken(TokenSecrets.generateSecret(), SEND_TO_BILLING).hasFailure()).isFalse();
+    assertThat(createToken(TokenSecrets.generateSecret(new SecureRandom()), SEND_TO_BILLING).hasFailure()).isFalse();
     authenticateToken(SECRET);
     assertThat(principals.get(0).hasRight(Principal.Right.SEND, "billing.eu")).isFalse();
     assertThat(refusalCodes).containsExactly(FailureCode.UNAUTHENTICATED);

@@ -29,7 +29,7 @@ final class TokenRequests {
   }
 
   CompletableFuture<String> createToken(String name, List<TokenGrant> grants) {
-    String secret = TokenSecrets.generateSecret();
+    String secret = context.generateSecret();
     return admin.writeController(
         ControllerRequest.newBuilder()
             .setCreateToken(ControlConversions.toCreateToken(name, secret, grants)),
@@ -37,7 +37,7 @@ final class TokenRequests {
   }
 
   CompletableFuture<String> rotateToken(String name) {
-    String secret = TokenSecrets.generateSecret();
+    String secret = context.generateSecret();
     return admin.writeAfterRead(
         FeatureLevel.V4,
         "a token's second secret",
