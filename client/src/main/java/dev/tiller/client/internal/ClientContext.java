@@ -1,12 +1,12 @@
 package dev.tiller.client.internal;
 
-import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.client.Interceptor;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.producer.SendWindow;
 import dev.tiller.client.internal.subscription.BacklogHistory;
 import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.ShardLocation;

@@ -42,12 +42,21 @@ public record ClientEnvironment(
       Executor handlerExecutor,
       BooleanSupplier isLoopThread,
       Runnable shutdown) {
-    this(loop, network, random, new SecureRandom(), handlerExecutor, Runnable::run, isLoopThread, shutdown);
+    this(
+        loop,
+        network,
+        random,
+        new SecureRandom(),
+        handlerExecutor,
+        Runnable::run,
+        isLoopThread,
+        shutdown);
   }
 
   /** Returns a copy whose secrets come from {@code random}, which only a simulation may use. */
   public ClientEnvironment withPredictableSecrets() {
-    return new ClientEnvironment(loop, network, random, random, handlerExecutor, callbackExecutor, isLoopThread, shutdown);
+    return new ClientEnvironment(
+        loop, network, random, random, handlerExecutor, callbackExecutor, isLoopThread, shutdown);
   }
 
   /**

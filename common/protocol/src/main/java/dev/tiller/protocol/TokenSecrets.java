@@ -1,12 +1,11 @@
 package dev.tiller.protocol;
 
-import java.util.random.RandomGenerator;
 import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.random.RandomGenerator;
 
 /** Generates and hashes the secrets of access tokens. */
 public final class TokenSecrets {
@@ -18,7 +17,10 @@ public final class TokenSecrets {
 
   private TokenSecrets() {}
 
-  /** Returns a new secret from a secure {@code random}. Its prefix lets secret scanners recognize it. */
+  /**
+   * Returns a new secret from a secure {@code random}. Its prefix lets secret scanners recognize
+   * it.
+   */
   public static String generateSecret(RandomGenerator random) {
     byte[] randomBytes = new byte[RANDOM_BYTES];
     random.nextBytes(randomBytes);

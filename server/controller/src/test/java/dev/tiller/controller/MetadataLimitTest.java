@@ -1,6 +1,5 @@
 package dev.tiller.controller;
 
-import java.security.SecureRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.controller.metadata.ClusterMetadata;
@@ -16,6 +15,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueChanges;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TokenGrant;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -96,7 +96,8 @@ class MetadataLimitTest {
             .setCreateToken(
                 CreateToken.newBuilder()
                     .setName(name)
-                    .setSecretHash(TokenSecrets.hashSecret(TokenSecrets.generateSecret(new SecureRandom())))
+                    .setSecretHash(
+                        TokenSecrets.hashSecret(TokenSecrets.generateSecret(new SecureRandom())))
                     .addAllGrants(GRANTS)));
   }
 }

@@ -1,6 +1,5 @@
 package dev.tiller.controller;
 
-import java.security.SecureRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.TokenSecrets;
@@ -14,6 +13,7 @@ import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.TokenGrant;
 import dev.tiller.protocol.wire.TokenList;
 import dev.tiller.shard.Principal;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -56,7 +56,10 @@ class TokenTest {
     revokeToken();
     assertThat(principals.get(0).hasRight(Principal.Right.SEND, "billing.eu")).isFalse();
 
-    assertThat(createToken(TokenSecrets.generateSecret(new SecureRandom()), SEND_TO_BILLING).hasFailure()).isFalse();
+    assertThat(
+            createToken(TokenSecrets.generateSecret(new SecureRandom()), SEND_TO_BILLING)
+                .hasFailure())
+        .isFalse();
     authenticateToken(SECRET);
     assertThat(principals.get(0).hasRight(Principal.Right.SEND, "billing.eu")).isFalse();
     assertThat(refusalCodes).containsExactly(FailureCode.UNAUTHENTICATED);

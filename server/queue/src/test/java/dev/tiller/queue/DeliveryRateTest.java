@@ -1,6 +1,5 @@
 package dev.tiller.queue;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.getRouteKey;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryRateTest {
   private final TestCluster cluster = new TestCluster();

@@ -173,7 +173,8 @@ final class DeliveryRateLimiter {
 
   private void awaitSlot(Permits permits, int count, long delayMs) {
     // After a stall, the timers of all shards fire together, and their permits must have lapsed.
-    long expiresAtMs = runtime.loop.getMonotonicMs() + Math.max(0, delayMs) + SLOT_MS + TOLERANCE_MS;
+    long expiresAtMs =
+        runtime.loop.getMonotonicMs() + Math.max(0, delayMs) + SLOT_MS + TOLERANCE_MS;
     if (delayMs > 0) {
       runtime.scheduleTask(delayMs, () -> startSlot(permits, count, expiresAtMs));
     } else {

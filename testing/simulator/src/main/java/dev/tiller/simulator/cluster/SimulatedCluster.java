@@ -261,7 +261,13 @@ public final class SimulatedCluster {
   private TillerClient createClient(SimulatedThread thread, ClientSettings settings) {
     return new DefaultClient(
         new ClientEnvironment(
-            thread, shared.network(), scheduler.getRandom().split(), thread, () -> true, () -> {}).withPredictableSecrets(),
+                thread,
+                shared.network(),
+                scheduler.getRandom().split(),
+                thread,
+                () -> true,
+                () -> {})
+            .withPredictableSecrets(),
         settings);
   }
 

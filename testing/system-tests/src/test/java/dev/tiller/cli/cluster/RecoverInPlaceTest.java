@@ -28,7 +28,8 @@ class RecoverInPlaceTest extends RecoveryScenario {
   @Test
   void survivorsOfTwoLostDisksKeepTheirIntactShards() throws IOException, InterruptedException {
     startClusterUnderLoad(6);
-    List<LocalBroker> lostBrokers = listBrokersOfASourceShard().subList(0, 2);
+    List<LocalBroker> voters = listBrokersOfASourceShard();
+    List<LocalBroker> lostBrokers = voters.subList(0, 2);
     lostBrokers.forEach(broker -> broker.getProcess().kill());
     killBrokers();
     for (LocalBroker broker : lostBrokers) {
@@ -36,7 +37,7 @@ class RecoverInPlaceTest extends RecoveryScenario {
     }
     List<LocalBroker> survivors = new ArrayList<>(cluster.getBrokers());
     survivors.removeAll(lostBrokers);
-    LocalBroker survivor = survivors.get(0);
+    LocalBroker survivor = voters.get(2);
 
     JsonNode outdated = planRecovery();
     appendToWal(survivor);
@@ -145,7 +146,7 @@ class RecoverInPlaceTest extends RecoveryScenario {
     }
   }
 
-  /** Fails after the old replicas are deleted and the controller's new one is staged. */
+  /** Fails at the first queue shard, after the old replicas are deleted. */
   private void interruptRecovery(JsonNode plan, LocalBroker broker) throws IOException {
     Path location = directory.resolve("recovery");
     String recoveryId = plan.get("backup_id").asText();

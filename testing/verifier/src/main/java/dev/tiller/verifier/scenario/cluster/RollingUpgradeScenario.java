@@ -15,7 +15,7 @@ import java.time.Duration;
  * variable {@value #LIBRARY_VARIABLE} names what {@code testing/build-previous-release} prints.
  */
 public final class RollingUpgradeScenario implements Scenario {
-  private static final String LIBRARY_VARIABLE = "TILLER_PREVIOUS_LIB";
+  private static final String LIBRARY_VARIABLE = "PREVIOUS_RELEASE_LIB";
   private static final int MAX_STALL_MS = 1000;
 
   @Override

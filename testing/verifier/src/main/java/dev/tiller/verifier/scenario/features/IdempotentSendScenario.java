@@ -46,13 +46,13 @@ public final class IdempotentSendScenario implements Scenario {
               client.sendIdempotent(
                   createMessage(queue),
                   new UUID(ThreadLocalRandom.current().nextLong(), index).toString());
-      load.measureRate(sendCount / 2, 1, plain);
+      load.measureRate(sendCount / 4, 1, plain);
       load.measureRate(sendCount / 5, 1, idempotent);
       RateComparison rates = new RateComparison(report, "idempotent");
       List<Double> heapsMib = new ArrayList<>();
       for (int round = 1; round <= ROUND_COUNT; round++) {
         rates.addRound(
-            load.measureRate(sendCount / 2, 1, plain), load.measureRate(sendCount, 1, idempotent));
+            load.measureRate(sendCount / 4, 1, plain), load.measureRate(sendCount, 1, idempotent));
         report.addFigure(
             "idempotent.round_" + round + ".resident_mib", Math.rint(probe.measureResidentMib()));
         if (round == 1 || round == ROUND_COUNT) {
@@ -61,7 +61,7 @@ public final class IdempotentSendScenario implements Scenario {
       }
       load.verifyCounts(
           queue,
-          sendCount / 5 + (ROUND_COUNT + 1L) * (sendCount / 2) + (long) ROUND_COUNT * sendCount);
+          sendCount / 5 + (ROUND_COUNT + 1L) * (sendCount / 4) + (long) ROUND_COUNT * sendCount);
       rates.expectMedianRatio(0.7);
       report.expectAtMost(
           "idempotent.heap_growth_mib", heapsMib.get(1) - heapsMib.get(0), MAX_HEAP_GROWTH_MIB);
