@@ -97,3 +97,9 @@ On that machine `overloaded-shard` spread after 9 s.
 - In step 1, about a third of the children had no leader for one election timeout. The cause was not found.
 - A large shard's parts are not throttled while they move, so their snapshots compete with the overload.
 - A named producer has one session, so its home shard forwards all its sends after a split.
+
+## Several missed splits
+
+The simulator's merges split one range three times in a row. A broker that had missed all three got the offers of the parent, a child and a grandchild in one frame.
+Only a parent's offer names its parts, so the later parts counted as lost disks, and with one real loss their shards waited for ever. A broker now remembers the
+route keys that a snapshot took from an intact replica, and a part that starts there is unverified instead. That memory ends with the process.

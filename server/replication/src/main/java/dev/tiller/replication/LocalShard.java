@@ -162,7 +162,7 @@ final class LocalShard {
         childLoop -> childLoop.shards.getOrAddShard(childId).onSplitSkipped(inherited, range));
   }
 
-  private void onSplitSkipped(InitialVerification inherited, KeyRange parentRange) {
+  void onSplitSkipped(InitialVerification inherited, KeyRange parentRange) {
     if (hasRows()
         || log.getHardState().getRemoved()
         || (replica != null && replica.node.getVerification() != Verification.EMPTY)) {

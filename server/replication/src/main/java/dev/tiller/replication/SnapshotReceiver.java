@@ -166,6 +166,11 @@ final class SnapshotReceiver {
       host.snapshotThrottle.receiverPermits.release();
       return false;
     }
+    if (isUnrecordedPart(replica, range)) {
+      shard.onSplitSkipped(InitialVerification.UNVERIFIED, range);
+      replica = Objects.requireNonNull(shard.getReplica());
+    }
+    boolean hadLostData = replica.node.getVerification() == Verification.EMPTY;
     transfer = started;
     ShardCheckpoint offered = started.offer.getCheckpoint();
     CheckpointBatch batch = new CheckpointBatch();
@@ -174,6 +179,9 @@ final class SnapshotReceiver {
     recordSkippedSplits(offered, replica.node, batch);
     shard.replaceByTombstone(replica, offered.getApplied(), range, batch);
     if (replica.rows.isPresent() && range.end() < oldRange.end()) {
+      if (!hadLostData) {
+        host.directory.addSkippedRange(new KeyRange(range.end(), oldRange.end()));
+      }
       host.directory.replaceRange(oldRange, List.of(range));
     }
     return true;
@@ -185,6 +193,16 @@ final class SnapshotReceiver {
     if (rangeVersion > 0) {
       RetiredReplicas.removeReplicas(host.loops, shard.shardId, refused.range, rangeVersion);
     }
+  }
+
+  /**
+   * Only its parent's offer names a part. After several missed splits, the part's own offer can
+   * come first, and it must not then count as a lost disk.
+   */
+  private boolean isUnrecordedPart(Replica replica, KeyRange range) {
+    return !shard.hasHistory()
+        && replica.node.getVerification() == Verification.EMPTY
+        && host.directory.isSkipped(range.start());
   }
 
   private void recordSkippedSplits(ShardCheckpoint offered, RaftNode node, CheckpointBatch batch) {

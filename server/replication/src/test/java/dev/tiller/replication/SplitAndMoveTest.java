@@ -229,6 +229,42 @@ class SplitAndMoveTest {
     assertHoldsBothHalves(follower);
   }
 
+  /** That is how the part of a second missed split looks to the first parent. */
+  @Test
+  void partThatNoOfferNamesIsNoLostDisk() {
+    cluster.assertStoresConverge();
+    follower.crash();
+    cluster.await(startSplit(AT_KEY_10));
+    cluster.incrementCounters(4);
+    cluster.awaitCheckpoints();
+    List<ReplicaStatus> parts = leader.listReplicas();
+    leader.crash();
+    cluster.getBroker(2).crash();
+    follower.start();
+    cluster.advanceMs(SETTINGS.tickMs());
+    RaftMessage preVote =
+        new RaftMessage(
+            leader.id,
+            0,
+            0,
+            Verification.UNVERIFIED,
+            new ProcessClaim(-3, 0),
+            new VoteRequest(true, 0, 0, 0));
+    follower.receiveFrame(
+        leader.id, TestBroker.encodeFrame(new ShardMessage.Raft(CHILD_ID, preVote)));
+    for (ReplicaStatus part : parts) {
+      follower.receiveFrame(
+          leader.id, TestBroker.encodeFrame(new ShardMessage.Control(createOffer(part).build())));
+      cluster.advanceMs(SETTINGS.tickMs());
+    }
+
+    leader.disk = TestBroker.Disk.createEmpty();
+    leader.start();
+    cluster.getBroker(2).start();
+
+    assertHoldsBothHalves(follower);
+  }
+
   @Test
   void shardMovesToDisjointBrokersAndARemovedReplicaLeavesNoRows() {
     List<Integer> targetIds = List.of(4, 5, 6);
