@@ -98,3 +98,32 @@ controller's broker was the slowest of 200; it was not measured. After 64 reques
 During a failover, each client fetched the whole table every 300 ms, and a quarter of those requests went to the same brokers. It now asks only for
 the shards that failed, at a random broker. Sending changes by version was rejected: routes have no common version, because each broker adds what
 its own replicas know.
+
+## Subscribing only to assigned shards
+
+With a client for each of 20,000 workers, we expected the standbys' subscriptions to be costly. Before building a roster, we measured the most that it could gain:
+`worker-assignment-oracle.patch` gives each worker its rank through a static counter, and subscribes it only to its own shards.
+
+One run each of `simulate-fleet --brokers 12 --cost-scale 6 --min-round-trip-ms 1 --max-round-trip-ms 5 --queues 1 --workers 300 --clients 600 --producers 24`,
+for 2 or 3 s after as long a warm-up. A cell has the clients' frames per commit in both directions, and p99.
+
+| Load | Options | Before | Oracle | Two hints per round | **Hints by backlog** |
+|---|---|---|---|---|---|
+| Spare workers | `--concurrency 4 --rate 5000 --speed-ratio 1.3` | 4.04; 84 ms | 4.04; 84 ms | | |
+| The same, and a broker pauses | `--fault PAUSE` | 4.55; 377 ms | 4.25; 363 ms | | |
+| Scarce workers | `--concurrency 1 --rate 9500 --speed-ratio 1.3` | 5.12; 358 ms | 3.93; 114 ms | 4.15; 142 ms | 3.95; 173 ms |
+| Scarce workers, unequal brokers | `--concurrency 1 --rate 8000 --speed-ratio 3` | 7.67; 1,802 ms | | 4.21; 410 ms | 3.92; 259 ms |
+| Overload, in commits/s | `--concurrency 1 --rate 12500 --speed-ratio 1.3` | 5.17; 18,100 | | 4.21; 18,800 | 4.01; 19,300 |
+
+**Wrong guess:** an unused subscription costs no frame, now that leader changes replace pings. The cost was the hints. A shard that lacked credit for 20 ms asked
+all 300 workers, however small its backlog. Each answer took credit from another shard, which then asked too. A shard that still makes grants now hints in proportion
+to its backlog, which removes nearly all of the oracle's advantage in frames.
+
+The roster was not built. It would still save connections, and about 700 subscriptions per failed broker in the run above. It needs a shard that all workers watch,
+and a way for a starved shard to recruit workers that it does not know.
+
+## Routing after a split
+
+Every `WRONG_SHARD` fetched the whole table: 133 KB with 4,000 shards, for each of 920 workers. The refusal cannot carry the new routes, because the parts start only after a flush.
+A router now asks for the range that it took for the shard's, and later for its table's gaps. At first these requests shared one rate limit, so 18 simultaneous splits
+stalled a queue for 1.9 s in `simulate-fleet`. With a limit for each shard the stall is 0.43 s, against 0.6 s with whole tables.

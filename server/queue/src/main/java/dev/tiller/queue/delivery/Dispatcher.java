@@ -273,6 +273,7 @@ final class Dispatcher {
     }
     lowDiskPacer.onGrantStarted();
     attachment.subscribers.leaseDuration.onGrantStarted(queue.leaseCount, runtime.loop);
+    attachment.subscribers.grantCount++;
     subscription.credit--;
     subscription.reservedCredit++;
     loadGrant(attachment, entry);

@@ -27,6 +27,9 @@ final class QueueSubscribers {
 
   int subscriptionCount;
 
+  /** The grants that have started. */
+  long grantCount;
+
   /** The size of the next round of hints, or 0 if none is scheduled. */
   int nextHintCount;
 

@@ -10,10 +10,14 @@ import java.util.function.Function;
 /**
  * Asks the workers of a queue's other shards for credit while this shard's own workers have none.
  *
- * <p>Rounds grow until every worker knows of the backlog. Each waits for a log entry, which takes
- * about as long as a worker's answer, so a slow network does not multiply the hints, and a shard
- * that cannot commit attracts no credit. Afterwards one worker per interval gets the hint again,
- * with the current age, so that a shard is served even if all workers have older backlogs.
+ * <p>While the shard still makes grants, it asks in proportion to the time that its backlog would
+ * take. Each answer takes credit from another shard, which would then ask too.
+ *
+ * <p>Otherwise rounds grow until every worker knows of the backlog. Each waits for a log entry,
+ * which takes about as long as a worker's answer, so a slow network does not multiply the hints,
+ * and a shard that cannot commit attracts no credit. Afterwards one worker per interval gets the
+ * hint again, with the current age, so that a shard is served even if all workers have older
+ * backlogs.
  */
 final class StandbyHints {
   private static final long TICK_MS = 4;
@@ -24,10 +28,22 @@ final class StandbyHints {
   private static final int FIRST_ROUND_SIZE = 2;
   private static final int ROUND_GROWTH_FACTOR = 4;
 
+  /** A served shard hints one worker for each this many intervals that its backlog would take. */
+  private static final int BACKLOG_INTERVALS_PER_HINT = 2;
+
+  private static final int MAX_SERVED_ROUND_SIZE = 64;
+
   private static final class Progress {
     int remainingTicks = INTERVAL_TICKS;
     int roundSize = FIRST_ROUND_SIZE;
     boolean awaitingCommit;
+
+    /** The queue's count at the previous round. */
+    long grantCount;
+
+    Progress(long grantCount) {
+      this.grantCount = grantCount;
+    }
   }
 
   private final RowStore store;
@@ -47,7 +63,7 @@ final class StandbyHints {
   /** Reports that a queue has ready keys and no subscription with credit. */
   void onQueueStarved(QueueSubscribers subscribers) {
     if (!subscribers.unassignedSubscriptions.isEmpty() && !starvedQueues.containsKey(subscribers)) {
-      starvedQueues.put(subscribers, new Progress());
+      starvedQueues.put(subscribers, new Progress(subscribers.grantCount));
       timer.scheduleWithin(TICK_MS);
     }
   }
@@ -67,6 +83,23 @@ final class StandbyHints {
   }
 
   private void sendRound(QueueSubscribers subscribers, Progress progress) {
+    long grantCount = subscribers.grantCount - progress.grantCount;
+    progress.grantCount = subscribers.grantCount;
+    if (grantCount == 0) {
+      sendGrowingRound(subscribers, progress);
+      return;
+    }
+    progress.remainingTicks = INTERVAL_TICKS;
+    progress.roundSize = FIRST_ROUND_SIZE;
+    long backlogIntervals = subscribers.queue.getReadyKeyCount() / grantCount;
+    int roundSize =
+        (int) Math.min(MAX_SERVED_ROUND_SIZE, backlogIntervals / BACKLOG_INTERVALS_PER_HINT);
+    if (roundSize > 0 && sendHints(subscribers, roundSize, false) == 0) {
+      sendHints(subscribers, 1, true);
+    }
+  }
+
+  private void sendGrowingRound(QueueSubscribers subscribers, Progress progress) {
     int hintCount = sendHints(subscribers, progress.roundSize, false);
     if (hintCount == progress.roundSize) {
       progress.roundSize *= ROUND_GROWTH_FACTOR;
