@@ -34,5 +34,6 @@ A client of protocol 3 that reaches no broker for 10 minutes, during which a mer
   that shard's watermarks in place of its own. A merge now waits for the checkpoint writer, which the leader does before it stops serving.
 - **A retired shard was revived** with a second history. Its leader was paused, one disk was rolled back, and the third broker was erased. The rule for former members
   reads the shard's record, which the merge had deleted. Tombstones are bounded, so the cluster's record now has the highest retired ID. A longer sweep found this; our 1,300 seeds had not.
+- **A late request retired the wrong shard:** a new one at the retired key, which had a queue but no rows yet. A shard now refuses attempts up to its own range version.
 - A split's key can be the end of its queue, and a split writes a row of counts for whatever ID follows. Such rows do not count as content.
 - A ranking with an old routing table asked the merged shard twice, and counted its new queues twice. That was found by reading.

@@ -55,7 +55,7 @@ public final class ShardRetirer {
       call.fail(FailureCode.UNAVAILABLE, "an earlier request to retire the shard is running");
     } else if (request.getEndKey() != runtime.range.end()
         || !row.getLegacyDelaysMigrated()
-        || (version != 0 && version <= row.getRefusedRetirementVersion())) {
+        || (version != 0 && version <= getLastEndedVersion())) {
       refuseRetirement(call);
     } else if (version == 0) {
       // The controller repeats this query for a shard that stays, so it writes no log entry.
@@ -134,6 +134,11 @@ public final class ShardRetirer {
     isBusy = false;
     row.setRefusedRetirementVersion(Math.max(row.getRefusedRetirementVersion(), version));
     runtime.respondAfterCommit(call, Response.newBuilder());
+  }
+
+  /** A split may have started this shard at the key of one that an earlier attempt retired. */
+  private long getLastEndedVersion() {
+    return Math.max(row.getRefusedRetirementVersion(), row.getMerges().getRangeVersion());
   }
 
   private static IntStream streamDataTables() {

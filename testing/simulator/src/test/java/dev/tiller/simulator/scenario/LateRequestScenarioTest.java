@@ -83,6 +83,9 @@ class LateRequestScenarioTest {
   /** No client shows a cut. {@code CutRoundTest} delivers it late. */
   private static final Set<String> CUTS = parseNames("start_cut");
 
+  /** They need a deleted queue's shards. {@code MergeScenarioTest} delivers them late. */
+  private static final Set<String> MERGES = parseNames("retire_shard absorb_shards");
+
   static Stream<LateRequestCases.Case> listCases() {
     return LateRequestCases.listCases().stream();
   }
@@ -94,7 +97,8 @@ class LateRequestScenarioTest {
     UNIONS.forEach(
         union ->
             union.getRealOneofs().get(0).getFields().forEach(field -> types.add(field.getName())));
-    List.of(CONTAINERS, READS, RESERVATIONS, BOOTSTRAP_STEPS, CUTS).forEach(types::removeAll);
+    List.of(CONTAINERS, READS, RESERVATIONS, BOOTSTRAP_STEPS, CUTS, MERGES)
+        .forEach(types::removeAll);
 
     assertThat(types)
         .hasSameElementsAs(

@@ -13,14 +13,22 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -101,6 +109,49 @@ class MergeScenarioTest {
     assertThat(cluster.awaitResult(admin.getMessageAdmin().getQueueStats(SINK)).ready())
         .isEqualTo(8);
     assertThat(listWatermarkSources()).contains(RETIRED_KEY);
+  }
+
+  /** A deposed leader of the controller repeats its requests by route key. */
+  @Test
+  void lateRequestsLeaveANewShardAtTheRetiredKeyAlone() {
+    List<RequestBody> copies = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setRequestListener(
+            request -> {
+              TransferRequest transfer =
+                  ProtobufRequest.unwrapRequest(request.body()).getTransfer();
+              if (transfer.hasRetireShard() || transfer.hasAbsorbShards()) {
+                copies.add(request.body());
+              }
+            });
+    deleteAndAwaitMerge();
+    cluster.getNetwork().setRequestListener(null);
+    int absorberId = findShard().shardId();
+    String queue = createQueueInRetiredRange();
+    splitAtRetiredKey();
+    int shardId = findShard().shardId();
+    EventLoop loop = cluster.createClientThread("broker-late");
+    ConnectionPool pool =
+        new ConnectionPool(
+            loop,
+            cluster.getNetwork(),
+            () -> ProtocolVersion.createHello("").setFromBroker(true).build(),
+            RouterSettings.DEFAULT);
+
+    assertThat(copies).isNotEmpty();
+    for (RequestBody copy : copies) {
+      for (SimulatedBroker broker : cluster.listBrokers()) {
+        for (int targetId : List.of(absorberId, shardId)) {
+          loop.execute(() -> pool.send(broker + ":1", targetId, copy, response -> {}));
+        }
+      }
+      scheduler.runForMs(1000);
+    }
+
+    sendAndDeleteName(queue, 1);
+    assertThat(receive(queue)).hasSize(1);
+    assertThat(findShard().shardId()).isEqualTo(shardId);
   }
 
   @Test
