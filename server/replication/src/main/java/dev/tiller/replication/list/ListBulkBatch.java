@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ListBulkBatch implements BulkBatch {
   private final CheckpointStore store;
+  private final Runnable onChunksWritten;
   private final BulkBatch rows;
   private @Nullable BulkBatch summaries;
   private @Nullable ListChunk openChunk;
   private ByteString openPrefix = ByteString.EMPTY;
 
-  ListBulkBatch(CheckpointStore store) {
+  ListBulkBatch(CheckpointStore store, Runnable onChunksWritten) {
+    this.onChunksWritten = onChunksWritten;
     this.store = store;
     rows = store.createBulkBatch();
   }
@@ -52,6 +54,7 @@ final class ListBulkBatch implements BulkBatch {
     rows.write();
     if (summaries != null) {
       summaries.write();
+      onChunksWritten.run();
     }
   }
 

@@ -122,7 +122,7 @@ public final class ListStore implements CheckpointStore {
     }
     if (!batch.isEmpty()) {
       store.write(batch);
-      cache = new ChunkCache(store);
+      clearCache();
     }
     return copiedBytes;
   }
@@ -141,13 +141,17 @@ public final class ListStore implements CheckpointStore {
       store.write(stored);
     }
     if (!listOperations.isEmpty()) {
-      cache = new ChunkCache(store);
+      clearCache();
     }
   }
 
   @Override
   public BulkBatch createBulkBatch() {
-    return new ListBulkBatch(store);
+    return new ListBulkBatch(store, this::clearCache);
+  }
+
+  private void clearCache() {
+    cache = new ChunkCache(store);
   }
 
   @Override

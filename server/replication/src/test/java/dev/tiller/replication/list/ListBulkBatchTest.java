@@ -24,7 +24,7 @@ class ListBulkBatchTest {
       rows.add(new KeyValue(RowKeys.encodeKey(key), ByteString.copyFromUtf8("value " + position)));
     }
 
-    try (BulkBatch batch = new ListBulkBatch(store)) {
+    try (BulkBatch batch = new ListBulkBatch(store, () -> {})) {
       rows.forEach(row -> batch.put(row.key(), row.value()));
       batch.finish();
       batch.write();
