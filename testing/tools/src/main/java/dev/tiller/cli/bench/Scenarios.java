@@ -22,6 +22,7 @@ import dev.tiller.verifier.scenario.features.RestoreScenario;
 import dev.tiller.verifier.scenario.features.SqsBatchScenario;
 import dev.tiller.verifier.scenario.features.TimerScenario;
 import dev.tiller.verifier.scenario.features.TopicScenario;
+import dev.tiller.verifier.scenario.scale.AbsentBrokerScenario;
 import dev.tiller.verifier.scenario.scale.BacklogSizeScenario;
 import dev.tiller.verifier.scenario.scale.BacklogStallScenario;
 import dev.tiller.verifier.scenario.scale.ConstantBacklogScenario;
@@ -64,6 +65,7 @@ final class Scenarios {
         new ConstantBacklogScenario(60),
         new SteadyDrainScenario(SteadyDrainScenario.Cache.WARM),
         new SteadyDrainScenario(SteadyDrainScenario.Cache.COLD),
+        new AbsentBrokerScenario(),
         new OverloadRecoveryScenario(),
         new BacklogStallScenario(BacklogStallScenario.Load.LEASES),
         new BacklogStallScenario(BacklogStallScenario.Load.OUTPUTS),

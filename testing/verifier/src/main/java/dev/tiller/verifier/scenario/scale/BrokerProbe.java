@@ -36,9 +36,16 @@ public final class BrokerProbe implements AutoCloseable {
 
   /** Returns the value of a metric on each running broker. */
   DoubleStream readMetric(String name) {
-    return listRunningBrokers().stream()
-        .map(broker -> client.getAdminClient().getBrokerMetrics(broker.getAddress()).join())
-        .mapToDouble(metrics -> metrics.values().getOrDefault(name, Double.NaN));
+    return listRunningBrokers().stream().mapToDouble(broker -> readMetric(broker, name));
+  }
+
+  double readMetric(LocalBroker broker, String name) {
+    return client
+        .getAdminClient()
+        .getBrokerMetrics(broker.getAddress())
+        .join()
+        .values()
+        .getOrDefault(name, Double.NaN);
   }
 
   /**
