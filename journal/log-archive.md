@@ -17,6 +17,6 @@ Only the last was built.
 | **Archiving while a shard's released entries are smaller than the shard** | Chosen. It uses the segments that [lists](values-in-the-log.md) keep anyway, and needs no setting. |
 
 The leader names the position that its slowest follower needs, and the broker keeps the WAL from there for all its replicas. A follower that becomes the leader therefore
-usually has the entries too. A new leader does not know how much its predecessor has, so it keeps its whole log until that one answers.
+usually has the entries too. A new leader does not know how much a silent follower has, so it keeps its whole log until that one answers. For its predecessor it keeps only the last 3-6 s before the election.
 
 The positions of entries are only in memory. If the leader restarts too, the follower gets a snapshot.

@@ -12,6 +12,9 @@ import dev.tiller.storage.wal.WriteAheadLog;
  * shard's loop.
  */
 final class LogArchive {
+  /** A leader whose disk stalls for this long has stepped down. */
+  private static final int SAMPLE_INTERVAL_TICKS = 30;
+
   private final RaftNode node;
   private final EntryPositions positions;
   private final WriteAheadLog wal;
@@ -20,22 +23,52 @@ final class LogArchive {
   /** The log's base at the start of {@link #observedTerm}. */
   private long termBaseIndex;
 
+  private int lastLeaderId = RaftNode.NO_REPLICA;
+  private long followingTickCount;
+  private long sampledCommitIndex;
+
+  /** An index that was committed so long ago that {@link #lastLeaderId} has flushed it. */
+  private long lastLeaderIndex;
+
   LogArchive(RaftNode node, EntryPositions positions, WriteAheadLog wal) {
     this.node = node;
     this.positions = positions;
     this.wal = wal;
   }
 
-  /** Forgets the unreadable entries, and all released ones if they exceed either limit. */
+  /**
+   * Forgets the unreadable entries, the released ones that no follower of this leader needs, and
+   * all released ones if they exceed either limit. Call it at each tick.
+   */
   void compactLog(long maxBytes, long maxEntryCount) {
+    sampleLeader();
     long releasedPosition = wal.getReleasedPosition();
+    long keptPosition = wal.getReadablePosition();
+    if (node.getRole() == Role.LEADER && keptPosition < releasedPosition) {
+      keptPosition = Math.max(keptPosition, Math.min(releasedPosition, findNeededPosition()));
+    }
+    removeEntriesBefore(keptPosition);
     int releasedCount = positions.countBefore(releasedPosition);
-    boolean isWorthKeeping =
-        releasedCount <= maxEntryCount && positions.getBytesOfFirst(releasedCount) <= maxBytes;
-    long lastIndex =
-        positions.removeBefore(isWorthKeeping ? wal.getReadablePosition() : releasedPosition);
+    if (releasedCount > maxEntryCount || positions.getBytesOfFirst(releasedCount) > maxBytes) {
+      removeEntriesBefore(releasedPosition);
+    }
+  }
+
+  private void removeEntriesBefore(long position) {
+    long lastIndex = positions.removeBefore(position);
     if (lastIndex > 0) {
       node.compactLog(lastIndex);
+    }
+  }
+
+  private void sampleLeader() {
+    if (node.getRole() == Role.LEADER || node.getLeaderId() == RaftNode.NO_REPLICA) {
+      return;
+    }
+    lastLeaderId = node.getLeaderId();
+    if (++followingTickCount % SAMPLE_INTERVAL_TICKS == 0) {
+      lastLeaderIndex = sampledCommitIndex;
+      sampledCommitIndex = node.getCommitIndex();
     }
   }
 
@@ -50,12 +83,21 @@ final class LogArchive {
       termBaseIndex = node.getBaseIndex();
     }
     for (FollowerStatus follower : node.getStatus().followers()) {
-      // A follower that has not answered in this term, such as the last leader, may need any entry.
-      long lastIndex = follower.matchIndex() == 0 ? termBaseIndex : follower.matchIndex();
+      long lastIndex = estimateLastIndex(follower);
       if (lastIndex >= node.getBaseIndex()) {
         position = Math.min(position, positions.getPositionAfter(lastIndex));
       }
     }
     return position;
+  }
+
+  /** A follower that has not answered in this term may need any entry, unless it was the leader. */
+  private long estimateLastIndex(FollowerStatus follower) {
+    if (follower.matchIndex() > 0) {
+      return follower.matchIndex();
+    }
+    return follower.replicaId() == lastLeaderId
+        ? Math.max(termBaseIndex, lastLeaderIndex)
+        : termBaseIndex;
   }
 }
