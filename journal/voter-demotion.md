@@ -44,6 +44,7 @@ The first choice was not built. Its column is this code with demotion on for the
 
 Silence was chosen. It loses only if the second fault starts before C is promoted and outlasts C's absence, and it wins for every restart during a silent
 failure. It also needs no evidence from the links. The delay of 6 s restarts with each leader, and leaves room for one change of leader within 15 s.
+It also restarts in a split's children: a model tester found three shards waiting 14 s after a failure under load. Counting each peer's silence per broker would end that, and was not tried.
 
 A voter that lacks only its link to the leader would be demoted for as long as that lasts, although it forms a quorum with the other follower. That follower
 therefore reports its pre-votes to the leader. A voter with an incomplete log sends none, and is still demoted.

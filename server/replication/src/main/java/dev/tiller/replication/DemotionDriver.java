@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.raft.Membership;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Role;
@@ -9,21 +10,35 @@ import dev.tiller.replication.format.PresenceReport;
 import io.micrometer.core.instrument.Counter;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Demotes a voter that neither other voter hears, once the feature level allows it. Owned by the
  * shard's loop.
  */
 record DemotionDriver(
+    int shardId,
     RaftNode node,
     IntSupplier featureLevel,
     Counter demotions,
     BiConsumer<Integer, PeerMessage.Builder> messageSender) {
+  private static final Logger LOG = LoggerFactory.getLogger(DemotionDriver.class);
 
   void updateDemotion() {
-    boolean wasDemoted = node.getMembership().hasDemotion();
-    if (isEnabled() && node.updateDemotion() && !wasDemoted) {
+    Membership previous = node.getMembership();
+    if (!isEnabled() || !node.updateDemotion()) {
+      return;
+    }
+    Membership proposed = node.getMembership();
+    if (!previous.hasDemotion()) {
       demotions.increment();
+      LOG.info(
+          "Demoting the silent broker {} in shard {}",
+          proposed.getDemotion().getVoterId(),
+          shardId);
+    } else if (!proposed.hasDemotion()) {
+      LOG.info("Promoting broker {} in shard {}", previous.getDemotion().getVoterId(), shardId);
     }
   }
 

@@ -116,7 +116,11 @@ final class Replica {
     membershipDriver = new MembershipDriver(node, loop.getBrokerId(), followerRepairs::isDamaged);
     demotionDriver =
         new DemotionDriver(
-            node, () -> host.featureLevel, host.metrics.demotions, shard::sendMessage);
+            shard.shardId,
+            node,
+            () -> host.featureLevel,
+            host.metrics.demotions,
+            shard::sendMessage);
     RowExchange rowExchange =
         new RowExchange(
             node, rows, host.storage, loop.eventLoop, host.settings.snapshots().chunkBytes());
