@@ -21,6 +21,7 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
@@ -91,6 +92,23 @@ class TailTest {
                 .map(RowKey::routeKey)
                 .distinct())
         .hasSize(partitionCount);
+  }
+
+  @Test
+  void backlogOfFewKeysLeavesItsTailAndIsDeliveredInLongRuns() {
+    TestCluster defaults = new TestCluster();
+    for (int round = 0; round < 20; round++) {
+      defaults.sendToKeys(DISPATCH, "k", 300, 0);
+      defaults.loop.advanceMs(TestCluster.TIMING.tickMs());
+      assertThat(defaults.getShard(DISPATCH).countRows(Tables.TAIL))
+          .isEqualTo(round < 4 ? 300L * round : 0);
+    }
+
+    TestWorker worker =
+        defaults.subscribeWorker(
+            Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(1).setMaxRunLength(100));
+
+    assertThat(worker.takeOnlyGrant().getMessagesCount()).isEqualTo(20);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tiller.queue.ordering;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import dev.tiller.shard.KeyRange;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,6 +36,9 @@ public final class QueueTail {
 
   long splitKeysExpireAtMs;
   long waitingCount;
+
+  /** The hashes of the keys that have joined the tail, until {@link TailPolicy} has decided. */
+  @Nullable IntOpenHashSet countedKeys;
 
   /** The number of rows of one read. */
   int windowSize;

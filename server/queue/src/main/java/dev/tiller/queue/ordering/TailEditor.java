@@ -2,7 +2,6 @@ package dev.tiller.queue.ordering;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
@@ -23,14 +22,13 @@ import org.jspecify.annotations.Nullable;
  * new message of its route keys joins it, which keeps each key's order.
  */
 public final class TailEditor {
-  /** While memory for keys is scarce, a tail starts at this fraction of a page of ready keys. */
-  private static final int SCARCE_MEMORY_DIVISOR = 16;
 
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final TailIndex index;
+  private final TailPolicy policy;
   private LongConsumer appendListener = routeKey -> {};
 
   TailEditor(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, KeyEditor editor) {
@@ -39,6 +37,7 @@ public final class TailEditor {
     this.keys = keys;
     this.editor = editor;
     index = new TailIndex(runtime);
+    policy = new TailPolicy(runtime);
   }
 
   /** Makes {@code listener} receive the route key of each message that joins a tail. */
@@ -61,18 +60,19 @@ public final class TailEditor {
   public boolean tryAppendMessage(MessageView view, @Nullable TransferRecord extras) {
     long routeKey = view.routeKey();
     QueueState queue = keys.getQueues().getQueue(RouteKeys.getQueueId(routeKey));
-    if (!queue.hasTail() && !shouldStartTail(queue)) {
+    if (!queue.hasTail() && !policy.shouldStartTail(queue)) {
       return false;
     }
     QueueTail tail = queue.getTail();
-    if (!queue.hasTail()) {
-      tail.setArrivalRate(queue.getReadyKeyCount(), getReadyAgeMs(queue));
-    }
     TailPartition partition = tail.findPartition(routeKey);
+    if (partition != null && partition.getWaitingCount() == 0 && tail.isClosed(partition)) {
+      return false;
+    }
+    if (!queue.hasTail()) {
+      policy.onTailStarted(queue);
+    }
     if (partition == null) {
       partition = createPartition(queue, routeKey);
-    } else if (partition.getWaitingCount() == 0 && tail.isClosed(partition)) {
-      return false;
     }
     boolean unkeyed = view.key().getLength() == 0;
     byte[] key =
@@ -91,6 +91,7 @@ public final class TailEditor {
     message.writeRow(writer);
     runtime.store.endInsert();
     index.addKey(partition, routeKey, key);
+    policy.onMessageAppended(queue, routeKey);
     runtime.metrics.tailMessages.increment();
     appendListener.accept(routeKey);
     keys.requestReadyKeys(queue);
@@ -212,25 +213,6 @@ public final class TailEditor {
     }
   }
 
-  /**
-   * Returns whether the queue has more ready keys than its workers will take soon. A short burst
-   * starts no tail: its rows cancel in memory, and the deferred voter never receives them.
-   */
-  private boolean shouldStartTail(QueueState queue) {
-    int readyCount = queue.getReadyKeyCount();
-    int pageRows = runtime.sizes.pageRows();
-    boolean lagging =
-        readyCount >= runtime.sizes.maxReadyKeys()
-            || (readyCount > pageRows / SCARCE_MEMORY_DIVISOR
-                && runtime.cachedKeyMemory.isHalfExhausted())
-            || (readyCount >= pageRows && getReadyAgeMs(queue) >= runtime.timing.tickMs());
-    return lagging && runtime.catalog.hasFeatureLevel(FeatureLevel.V4);
-  }
-
-  private long getReadyAgeMs(QueueState queue) {
-    return runtime.loop.getWallClockMs() - queue.getOldestStoredAtMs();
-  }
-
   /** Every message consumes a number, so the positions exceed those of all earlier partitions. */
   private TailPartition createPartition(QueueState queue, long routeKey) {
     KeyRange range = queue.getTail().chooseRange(queue.range, routeKey);
@@ -247,6 +229,9 @@ public final class TailEditor {
       QueueState queue, TailPartition partition, long count, StoredMessage lastMessage) {
     partition.cursor += count;
     queue.getTail().waitingCount -= count;
+    if (!queue.hasTail()) {
+      policy.stopCounting(queue.getTail());
+    }
     TailPartition.PrefetchedRow next = partition.prefetchedRows.peek();
     partition.setHead(next == null ? lastMessage : next.message());
     partition.headKnown = next != null;
