@@ -162,6 +162,47 @@ class WorkerTest {
   }
 
   @Test
+  void workerWithLargeCommitsLeasesLittleOfABacklog() {
+    configureWorker("a")
+        .concurrency(500)
+        .start((message, transaction) -> transaction.send("b", null, new byte[1 << 20]));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    int grantCount = 0;
+    int commitCount = 0;
+
+    for (int credit = subscription.getRequest().getSubscribe().getCredit();
+        commitCount < 200;
+        credit = takeAddedCredit()) {
+      for (; credit > 0; credit--) {
+        cluster.deliverGrants(subscription, 1000, createGrant(QUEUE_A, ++grantCount, "x"));
+      }
+      assertThat(grantCount - commitCount).isBetween(1, 50);
+      cluster.loop.advanceMs(100);
+      List<Call> commits = cluster.takeCalls(COMMIT);
+      commits.forEach(cluster::acceptCall);
+      commitCount += commits.size();
+    }
+  }
+
+  @Test
+  void slowHandlersReachTheFullConcurrency() {
+    startManualWorker(configureWorker("a").concurrency(500));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+
+    for (int credit = subscription.getRequest().getSubscribe().getCredit();
+        credit > 0;
+        credit = takeAddedCredit()) {
+      for (; credit > 0; credit--) {
+        cluster.deliverGrants(
+            subscription, 1000, createGrant(QUEUE_A, startedHandlers.size() + 1, "x"));
+      }
+      cluster.loop.advanceMs(100);
+    }
+
+    assertThat(startedHandlers).hasSize(500);
+  }
+
+  @Test
   void slotsReturnWhenUnansweredCommitsLeaveTheWindow() {
     deliverRunsWithLargeOutputs(8);
 

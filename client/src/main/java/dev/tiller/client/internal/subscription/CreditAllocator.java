@@ -36,7 +36,7 @@ final class CreditAllocator {
   /** A backlog is much older than another if it exceeds its age by a quarter and this. */
   private static final int AGE_MARGIN_MS = 250;
 
-  private final int capacity;
+  private int capacity;
   private final long recallDelayMs;
   private final Set<CreditAccount> assignedAccounts = new LinkedHashSet<>();
 
@@ -141,6 +141,11 @@ final class CreditAllocator {
       }
       setDemand(account, (int) Math.max(0, Math.min(backlog, capacity) - account.credit));
     }
+  }
+
+  void addCapacity(int count) {
+    capacity += count;
+    freeCapacity += count;
   }
 
   void releaseSlot(CreditAccount origin) {

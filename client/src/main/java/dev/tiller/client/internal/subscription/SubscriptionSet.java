@@ -239,6 +239,12 @@ public final class SubscriptionSet {
     }
   }
 
+  /** Lets the consumer hold {@code count} more grants. */
+  public void addCapacity(int count) {
+    allocator.addCapacity(count);
+    scheduleAllocation();
+  }
+
   /** Frees the capacity of one grant. Call {@link #allocateCredit} afterwards. */
   public void releaseSlot(CreditAccount origin) {
     allocator.releaseSlot(origin);

@@ -24,6 +24,7 @@ final class CommitWindow {
   private final Runnable timeoutListener;
   private final Queue<WaitingCommit> waitingCommits = new ArrayDeque<>(1);
   private long inFlightBytes;
+  private boolean lastCommitLarge;
 
   /** Creates a window that runs {@code timeoutListener} when a commit leaves it unanswered. */
   CommitWindow(EventLoop loop, long windowBytes, Runnable timeoutListener) {
@@ -36,12 +37,17 @@ final class CommitWindow {
    * Calls {@code sender} now or in its turn, with an action to run when the commit has its result.
    */
   void submitCommit(long sizeBytes, Consumer<Runnable> sender) {
-    if (sizeBytes <= windowBytes / SMALL_COMMIT_DIVISOR) {
+    lastCommitLarge = sizeBytes > windowBytes / SMALL_COMMIT_DIVISOR;
+    if (!lastCommitLarge) {
       sender.accept(() -> {});
     } else {
       waitingCommits.add(new WaitingCommit(sizeBytes, sender));
       sendWaitingCommits();
     }
+  }
+
+  boolean wasLastCommitLarge() {
+    return lastCommitLarge;
   }
 
   boolean hasWaitingCommits() {

@@ -38,6 +38,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   private final SubscriptionSet subscriptions;
   private final RunLengthEstimator runLengthEstimator;
   private final CommitWindow commitWindow;
+  private final SlowStart slowStart;
   private final ExecutorDelay executorDelay;
   private final IntrusiveList<LeasedRun> runs = new IntrusiveList<>();
 
@@ -53,6 +54,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   private long startMs;
   private volatile boolean startRefused;
   private int pendingCommitCount;
+
   private boolean paused;
   private boolean closing;
 
@@ -66,8 +68,19 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
         new CommitWindow(
             context.getLoop(),
             context.getTuning().commitWindowBytes(),
-            () -> releaseWithheldSlots(withheldSlots.size()));
-    subscriptions = new SubscriptionSet(context, this, settings.concurrency(), settings.leaseMs());
+            () -> releaseWithheldSlots(RELEASED_SLOTS_PER_RUN));
+    subscriptions =
+        new SubscriptionSet(
+            context,
+            this,
+            SlowStart.getInitialCapacity(settings.concurrency()),
+            settings.leaseMs());
+    slowStart =
+        new SlowStart(
+            context.getLoop(),
+            settings.concurrency(),
+            commitWindow::hasWaitingCommits,
+            subscriptions::addCapacity);
     runLengthEstimator =
         new RunLengthEstimator(context.getTuning().targetRunMs(), settings.maxRunLength());
   }
@@ -140,6 +153,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   public void onGrant(String queue, GrantView grant, CreditAccount origin) {
     LeasedRun run = new LeasedRun(context, this, queue, grant, origin);
     runs.addLast(run);
+    slowStart.onGrant();
     if (closing || paused) {
       run.stopHandlers();
     } else {
@@ -209,8 +223,10 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     runs.remove(run);
     context.getHandlerIsolation().onRunEnded(run);
     pendingCommitCount--;
-    // While commits are pending, slots return gradually, so that few outputs wait in memory.
-    releaseWithheldSlots(pendingCommitCount == 0 ? withheldSlots.size() : RELEASED_SLOTS_PER_RUN);
+    // While commits are pending or large, slots return gradually, so that few outputs wait in
+    // memory.
+    boolean releasesAll = pendingCommitCount == 0 && !commitWindow.wasLastCommitLarge();
+    releaseWithheldSlots(releasesAll ? withheldSlots.size() : RELEASED_SLOTS_PER_RUN);
     checkDrained();
   }
 
@@ -244,6 +260,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
         subscriptions.releaseSlot(run.getOrigin());
       }
       run.onExecutionEnded();
+      slowStart.onHandlerEnded();
     }
     subscriptions.setRunLength(runLengthEstimator.getRunLength());
     subscriptions.allocateCredit();
