@@ -16,8 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class CatchUpScenarioTest {
   private static final int BODY_BYTES = 900;
@@ -63,10 +61,7 @@ class CatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shard does not slow down for a replica that its quorum does not need",
-      withExceptions = AssertionFailedError.class)
-  void replicaThatIsSlowerThanTheWritesCatchesUp() {
+  void replicaWithASlowDiskCatchesUp() {
     verifyCatchUpUnderLoad(
         createPipelines().findFirst().orElseThrow(), broker -> broker.setDiskDelayMs(50));
   }
