@@ -7,7 +7,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the stalls and the slowest 1% of one step waited. docs/attribution.md defines the fields.
+ * Where the stalls and the slowest 1% of one step waited. docs/internals/attribution.md defines the
+ * fields.
  *
  * @param slowestByStage percentages of the slowest 1%, highest first
  * @param slowestByBroker likewise

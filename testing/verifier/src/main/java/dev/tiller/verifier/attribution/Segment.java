@@ -19,7 +19,7 @@ public record Segment(
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
-  /** docs/attribution.md defines the kinds. */
+  /** docs/internals/attribution.md defines the kinds. */
   public enum Kind {
     UNTRACED,
     SCHEDULE,

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * The verified result of a run. docs/benchmarking.md defines the fields.
+ * The verified result of a run. docs/internals/benchmarking.md defines the fields.
  *
  * @param passed whether every effect was verified; it says nothing about speed
  */

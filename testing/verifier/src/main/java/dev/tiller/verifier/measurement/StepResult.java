@@ -6,7 +6,7 @@ import dev.tiller.verifier.workload.Schedule.Interval;
 import java.util.Arrays;
 import org.HdrHistogram.Histogram;
 
-/** The figures of one measured interval. docs/benchmarking.md defines them. */
+/** The figures of one measured interval. docs/internals/benchmarking.md defines them. */
 public record StepResult(
     double offeredSendsPerS,
     double sendsPerS,

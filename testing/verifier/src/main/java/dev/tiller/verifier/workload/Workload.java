@@ -2,7 +2,7 @@ package dev.tiller.verifier.workload;
 
 import java.util.List;
 
-/** The content of a workload file. docs/benchmarking.md defines the fields. */
+/** The content of a workload file. docs/internals/benchmarking.md defines the fields. */
 public record Workload(
     String name,
     long seed,
