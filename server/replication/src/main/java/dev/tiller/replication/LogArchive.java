@@ -5,6 +5,8 @@ import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.Role;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.storage.wal.WriteAheadLog;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 
 /**
  * Compacts a replica's log. It keeps released entries for an absent follower while they are smaller
@@ -22,6 +24,9 @@ final class LogArchive {
 
   /** The log's base at the start of {@link #observedTerm}. */
   private long termBaseIndex;
+
+  /** The last known match indexes in that term. A follower's restart resets the node's own. */
+  private final Int2LongMap matchIndexesById = new Int2LongArrayMap();
 
   private int lastLeaderId = RaftNode.NO_REPLICA;
   private long followingTickCount;
@@ -81,6 +86,7 @@ final class LogArchive {
     if (observedTerm != node.getTerm()) {
       observedTerm = node.getTerm();
       termBaseIndex = node.getBaseIndex();
+      matchIndexesById.clear();
     }
     for (FollowerStatus follower : node.getStatus().followers()) {
       long lastIndex = estimateLastIndex(follower);
@@ -94,10 +100,12 @@ final class LogArchive {
   /** A follower that has not answered in this term may need any entry, unless it was the leader. */
   private long estimateLastIndex(FollowerStatus follower) {
     if (follower.matchIndex() > 0) {
-      return follower.matchIndex();
+      matchIndexesById.put(follower.replicaId(), follower.matchIndex());
     }
-    return follower.replicaId() == lastLeaderId
-        ? Math.max(termBaseIndex, lastLeaderIndex)
-        : termBaseIndex;
+    return matchIndexesById.getOrDefault(
+        follower.replicaId(),
+        follower.replicaId() == lastLeaderId
+            ? Math.max(termBaseIndex, lastLeaderIndex)
+            : termBaseIndex);
   }
 }

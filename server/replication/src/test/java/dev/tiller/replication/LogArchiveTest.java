@@ -36,6 +36,8 @@ class LogArchiveTest {
     overwriteRow(40);
     assertThat(getArchivedBytes()).isGreaterThan(35 * VALUE_BYTES);
 
+    // The leader then ticks between the restart and the first acknowledgement.
+    cluster.networkDelayMs = 120;
     absent.start();
     cluster.awaitReadiness();
     cluster.awaitCheckpoints();
