@@ -32,12 +32,15 @@ class LogArchiveTest {
   @ValueSource(booleans = {true, false})
   void replicaThatMissedLessThanItsRowsCatchesUpFromTheLog(boolean isLeader) {
     TestBroker absent = isLeader ? cluster.awaitLeader(SHARD_ID) : cluster.getBroker(2);
-    absent.crash();
+    // Its peers notice no reset, so they offer entries that it must reject.
+    absent.pause();
     overwriteRow(40);
     assertThat(getArchivedBytes()).isGreaterThan(35 * VALUE_BYTES);
 
     // The leader then ticks between the restart and the first acknowledgement.
     cluster.networkDelayMs = 120;
+    absent.disk = absent.disk.copyDurableState();
+    absent.isIsolated = false;
     absent.start();
     cluster.awaitReadiness();
     cluster.awaitCheckpoints();
