@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * all use the same one. Owned by one loop.
  */
 final class BrokerChooser {
-  /** One in this many refreshes may open a connection, in case all connected brokers are stale. */
+  /**
+   * One in this many refreshes of a series opens a connection, in case all connected brokers are
+   * stale. Connections stay open, so the short series of an election must open none.
+   */
   private static final int REFRESHES_PER_NEW_CONNECTION = 4;
+
+  /** A longer gap between two refreshes ends their series. */
+  private static final int MAX_SERIES_GAP_MS = 5000;
 
   /** The first choice is a seed, which all clients share. Later ones are connected brokers. */
   private static final int REQUESTS_PER_CHOICE = 64;
@@ -27,6 +33,8 @@ final class BrokerChooser {
   private int requestCount;
   private int failureCount;
   private int refreshCount;
+  private int seriesLength;
+  private long seriesEndMs = Long.MIN_VALUE;
   private int unconnectedRefreshCount;
 
   BrokerChooser(ConnectionPool pool, RoutingTable table, List<String> seedAddresses) {
@@ -63,12 +71,13 @@ final class BrokerChooser {
 
   /** Returns another broker for each refresh of the routing. */
   String chooseForRefresh() {
-    int round = refreshCount / REFRESHES_PER_NEW_CONNECTION;
+    long nowMs = pool.getLoop().getMonotonicMs();
+    seriesLength = nowMs > seriesEndMs ? 1 : seriesLength + 1;
+    seriesEndMs = nowMs + MAX_SERIES_GAP_MS;
     String connected =
-        refreshCount % REFRESHES_PER_NEW_CONNECTION == 0
+        seriesLength % REFRESHES_PER_NEW_CONNECTION == 0
             ? null
-            : findConnectedAddress(offset + refreshCount - round);
-    refreshCount++;
+            : findConnectedAddress(offset + refreshCount++);
     if (connected != null) {
       return connected;
     }

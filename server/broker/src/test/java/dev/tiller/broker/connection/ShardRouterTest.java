@@ -30,6 +30,7 @@ class ShardRouterTest {
   private final Routing.Builder routing = Routing.newBuilder();
   private final List<String> lookupAddresses = new ArrayList<>();
   private final List<Call> refreshes = new ArrayList<>();
+  private final Set<String> refreshAddresses = new HashSet<>();
   private FailureCode refusalCode = FailureCode.NOT_LEADER;
 
   @BeforeEach
@@ -90,6 +91,28 @@ class ShardRouterTest {
         .containsExactly(List.of(2L, 3L), List.of(3L, 4L));
   }
 
+  @Test
+  void onlyALongSeriesOfRefreshesConnectsToFurtherBrokers() {
+    ConnectionPool pool =
+        new ConnectionPool(loop, network, Hello::getDefaultInstance, RouterSettings.DEFAULT);
+    ShardRouter router = new ShardRouter(pool, List.of("broker:1"));
+    router.applyRouting(routing.build());
+    pool.send("broker:1", Request.newBuilder(), null);
+
+    for (int gapMs : List.of(10_000, 200)) {
+      assertThat(refreshAddresses).isSubsetOf("broker:1");
+      for (int count = 0; count < 24; count++) {
+        loop.advanceMs(gapMs);
+        router.refreshRouting();
+        loop.runUntilIdle();
+        refreshes.forEach(call -> call.respond(Response.newBuilder().setRouting(routing)));
+        refreshes.clear();
+      }
+    }
+
+    assertThat(refreshAddresses).hasSize(BROKER_COUNT);
+  }
+
   private ShardRouter createConnectedRouter() {
     ConnectionPool pool =
         new ConnectionPool(loop, network, Hello::getDefaultInstance, RouterSettings.DEFAULT);
@@ -104,7 +127,10 @@ class ShardRouterTest {
 
   private void onCall(String address, Call call) {
     switch (call.getRequest().getBodyCase()) {
-      case GET_ROUTING -> refreshes.add(call);
+      case GET_ROUTING -> {
+        refreshes.add(call);
+        refreshAddresses.add(address);
+      }
       case LOOKUP_QUEUE -> {
         lookupAddresses.add(address);
         call.fail(FailureCode.QUEUE_NOT_FOUND, "scripted");

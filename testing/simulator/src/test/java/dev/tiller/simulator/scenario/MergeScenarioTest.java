@@ -19,6 +19,8 @@ import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.Ping;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.simulator.cluster.ReplicaInspector;
@@ -152,6 +154,28 @@ class MergeScenarioTest {
     sendAndDeleteName(queue, 1);
     assertThat(receive(queue)).hasSize(1);
     assertThat(findShard().shardId()).isEqualTo(shardId);
+  }
+
+  @Test
+  void clientOfThePreviousReleasePreventsMerges() {
+    EventLoop loop = cluster.createClientThread("previous");
+    ConnectionPool pool =
+        new ConnectionPool(
+            loop,
+            cluster.getNetwork(),
+            () -> ProtocolVersion.createHello("").setMinVersion(3).setMaxVersion(3).build(),
+            RouterSettings.DEFAULT);
+    loop.execute(
+        () ->
+            pool.send(
+                "broker1:1",
+                Request.newBuilder().setPing(Ping.getDefaultInstance()),
+                response -> {}));
+
+    cluster.awaitResult(admin.deleteQueue(QUEUE));
+    scheduler.runForMs(MERGE_MS);
+
+    assertThat(findShard().startKey()).isEqualTo(RETIRED_KEY);
   }
 
   @Test
