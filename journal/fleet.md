@@ -254,3 +254,23 @@ cause is likely but not shown.
 
 **Second election terms** have one proven cause, [crossing pre-votes](bugs/crossing-pre-votes.md), which run 1 exposed. With the fix, run 2 still had some. In the test cluster
 they remain from about 400 ms per message, where a vote takes nearly an election timeout. Whether the earlier ones on 197 brokers had either cause is unknown.
+
+## What a commit costs in a large cluster
+
+A commit took 185 µs on 200 brokers and about 40 on three. We guessed that the cluster's size costs the difference. These are single runs of `tidemark.json`, scaled down,
+for 20 s after a ramp of 45 s. The brokers shared 13 cores of a loaded machine, so the times locate costs and are no benchmark.
+
+| Brokers | Commits/s per broker | CPU per commit, µs | Frames sent | Flushes | Disk; network, KB | p50, ms |
+|---|---|---|---|---|---|---|
+| 3 | 2,000 | 437 | 6.97 | 1.70 | 11.9; 8.5 | 10 |
+| 3 | 6,000, as on 200 brokers | 272 | 5.54 | 0.59 | 9.1; 8.3 | 11 |
+| 12 | 6,000 | 91 | 0.99 | 0.14 | 7.4; 7.7 | 169 |
+| 24 | 2,200 | 185 | 1.52 | 0.22 | 7.5; 7.7 | 211 |
+
+**The guess was wrong.** At the fleet's rate per broker, three brokers cost more than 200 did. A broker with idle cores spends them on small batches, and the 40 µs
+are those of a saturated one. The two runs at 6,000 give about 50 µs per commit plus 40 µs per frame with its share of a flush. For the fleet's 1.3 frames that
+predicts about 100 µs, so by this estimate the other 85 are its tunnelled network and slower cores. The run on 24 brokers exceeds the fit by 70 µs, perhaps because 24 JVMs were still compiling.
+
+Nothing was cut for the shared clients of these runs. With a client per worker, [the standbys' hints](worker-assignment.md#subscribing-only-to-assigned-shards) were up to half of the clients' frames.
+
+The sizing formula takes the highest rate that 200 brokers held with a p99 under 1 s, 2,100 commits/s per core, and leaves a third for the loss of a zone.
