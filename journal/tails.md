@@ -15,6 +15,9 @@ The first design kept one ordinary row per message, and gained little. The secon
 | Knowing what to trim | A bitmap of admitted positions in the leader. A new leader sets all bits, and the copying of stragglers clears the wrong ones. | A sweep of the key rows at each election, with every referring key kept in memory |
 | Stragglers | Copied by age alone, after 10 to 20 s | A ratio of garbage, which needs a second rule for idle queues and new leaders |
 | Splits | Eight partitions by route key, merged by arrival number. A split's key moves to a partition's end. | One list, which a split must copy whole. A list that both halves share and filter: each half would have the whole size, so splits by size would not converge. |
+| The number of partitions | One for each 500 messages/s at the tail's start, up to eight | Always eight: with reads of 8 rows, RocksDB's seeks took 5.8% of all CPU time, and then 3.3%. |
+| Memory for prefetching | A budget of its own, taken from that of cached keys | 3/8 of the budget for runs, which 160,000 commits/s would have filled |
+| Few keys with many messages | With under 64 leases, such a queue keeps ordinary rows | A tail, whose runs have one message. Counting keys while draining, which would write the whole backlog twice. |
 | Peek and key listing | In order of route keys, from an index whose fingerprints start with the route key's hash | The key rows and then the tail, which missed a message that was admitted between two pages |
 | `deliverable_keys` | A scan of the index, of at most 131,072 messages per partition | An exact count needs a record per waiting key, which is the cost that tails remove. |
 
@@ -60,15 +63,34 @@ is not particular to tails, and the shared disk is the likely limit; no disk cou
 
 The cause of those stalls was not isolated. Each scan of that design applied all held entries and searched the write buffers, and lists do neither.
 
+## Measurement of the second design
+
+`freight-lag.json` on three brokers of 4 cores, with the data on tmpfs. The first three runs shared the machine with other work, so they locate costs and are no timings.
+Each is one run, and verified all effects.
+
+| Build | Offered commits/s | Reached | CPU per commit, µs | Of that: loops; readers; checkpoints and RocksDB | Bytes per commit, KB |
+|---|---|---|---|---|---|
+| Tails on ordinary rows, with a deletion for each | 80,000 | 77,000, and 15% of the sends were skipped | 83 | 38; 8; 29 | 13.0 |
+| On lists | 120,000 | 119,000, and 3% were skipped | 63 | 42; 8; 5 | 10.0 |
+| With fewer partitions and their own memory | 140,000 | 140,000 at the full lag for a minute | 63 | 45; 6; 6 | 9.8 |
+
+Admission takes 2% of the CPU time and appends 1.8%, including the copy of the body. The rest of the gap to `freight.json` is the third replica's copy
+of each body, in sockets and the log, and the read. The key table takes under 1.5%, so it was not flattened.
+
+An idle run of the second build at 160,000 is no result: flow control throttled the sends while the JIT compiled the commit path, the workers used up the backlog, and
+the measured 165,000 commits/s had a lag of under 1 s.
+
 ## What went wrong
 
 - At first a page was due after a number of grants. A hot key's messages filled those pages, and a new key behind them waited for 150 grants. The count now falls only when a key gets its first message.
 - Admission for a queue without workers would copy the messages of every key that has two. It waits for a subscription.
+- Seed 4104684 of the first design was a move that never finished: after 120 s the learner still had no snapshot of a shard of 630 KB, which kept growing.
 - A split removed the child's partitions from memory, although reads of the old leader still ran until that batch had committed. One seed in 1,200 found it.
 - The quota's scan counted committed rows that were not yet trimmed, and did not repeat. Three seeds in 500 found it.
 
 ## What remains
 
 - `KeyPager`'s cycles and `OldestMessageFinder` stay, because backlogs of earlier formats, splits inside a partition and redrives still produce many key rows.
-- A partition is divided only when it is empty. After three halvings of a queue with a standing backlog, the next split copies a shard's whole tail.
-- A key whose messages are far apart in the tail gets shorter runs than before.
+- A partition is divided only when it is empty. After at most three halvings of a queue with a standing backlog, the next split copies a shard's whole tail.
+- A backlog of over 32,768 keys in one shard, each with many messages, gets shorter runs than before.
+- A page of a peek or a key listing reads one partition's whole index. It also reads every waiting unkeyed message that shares a route key with the page.
