@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.DescribeKey;
 import dev.tiller.protocol.wire.GetQueueStats;
@@ -25,6 +26,7 @@ import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -162,6 +164,29 @@ class TailTest {
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getDeliverableKeyCount))
         .isEqualTo(2 * KEY_COUNT + 1);
     assertThat(shard.countRows(Tables.KEY)).isEqualTo(TINY_SIZES.maxReadyKeys());
+  }
+
+  @Test
+  void concurrentRequestsAllCountTheKeysOfTheTail() {
+    cluster.sendToKeys(DISPATCH, "k", KEY_COUNT, 0);
+    cluster.sendToKeys(DISPATCH, "k", KEY_COUNT, 0);
+    Request.Builder request =
+        Request.newBuilder()
+            .setShardAdmin(
+                ShardAdminRequest.newBuilder()
+                    .setGetQueueStats(GetQueueStats.newBuilder().addQueueIds(DISPATCH)));
+    List<RecordingCall> calls =
+        Stream.generate(() -> new RecordingCall(ProtobufRequest.of(request), TestPrincipal.ADMIN))
+            .limit(10)
+            .toList();
+
+    calls.forEach(shard.service::onCall);
+    cluster.loop.runUntilIdle();
+
+    assertThat(calls)
+        .extracting(call -> call.getFinalResponse().getShardAdmin().getQueueStats(0))
+        .allMatch(ShardQueueStats::getDeliverableKeyCountExact)
+        .allMatch(stats -> stats.getDeliverableKeyCount() == KEY_COUNT);
   }
 
   @Test

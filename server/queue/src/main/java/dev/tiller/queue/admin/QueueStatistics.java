@@ -40,6 +40,7 @@ public final class QueueStatistics implements ShardComponent {
 
   private final ShardRuntime runtime;
   private final KeyTable keys;
+  private final TailKeyCount.Scheduler tailCounts = new TailKeyCount.Scheduler();
   private final Outbox outbox;
   private final Subscriptions subscriptions;
   private final OldestMessageFinder oldestMessages;
@@ -133,7 +134,7 @@ public final class QueueStatistics implements ShardComponent {
     Map<QueueState, OldestTime> oldestTimes = new HashMap<>();
     Map<QueueState, TailKeyCount> tailKeys = new HashMap<>();
     for (QueueState queue : new LinkedHashSet<>(queues)) {
-      TailKeyCount tailCount = new TailKeyCount(runtime, keys, queue);
+      TailKeyCount tailCount = new TailKeyCount(runtime, tailCounts, keys, queue);
       tailCount.start(operation);
       tailKeys.put(queue, tailCount);
       deliverableKeys.awaitCount(queue, operation);

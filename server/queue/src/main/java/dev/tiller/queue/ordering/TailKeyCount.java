@@ -7,9 +7,10 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the keys that have messages only in a tail, one partition at a time. */
@@ -20,20 +21,39 @@ public final class TailKeyCount {
   /** Bounds the wait for one queue: each of its shards takes its share of this time. */
   private static final long TIMEOUT_MS = 2000;
 
+  /** Runs a few counts of a shard at a time, which bounds their memory. */
+  public static final class Scheduler {
+    private static final int MAX_RUNNING_COUNT = 4;
+
+    private final Set<TailKeyCount> waitingCounts = new LinkedHashSet<>();
+    private int runningCount;
+
+    private void startCounts(ShardRuntime runtime) {
+      while (runningCount < MAX_RUNNING_COUNT && !waitingCounts.isEmpty()) {
+        TailKeyCount count = waitingCounts.iterator().next();
+        waitingCounts.remove(count);
+        runningCount++;
+        runtime.scheduleTask(0, count::scanNextPartition);
+      }
+    }
+  }
+
   private final ShardRuntime runtime;
+  private final Scheduler scheduler;
   private final KeyTable keys;
   private final QueueState queue;
   private final ArrayDeque<TailPartition> partitions = new ArrayDeque<>(0);
 
   /** The keys of the first of {@link #partitions}. */
-  private final LongSet fingerprints = new LongOpenHashSet(0);
+  private final LongOpenHashSet fingerprints = new LongOpenHashSet(0);
 
   private @Nullable DependentTask waiter;
   private long keyCount;
   private boolean truncated;
 
   /** Creates a count of a loaded queue. */
-  public TailKeyCount(ShardRuntime runtime, KeyTable keys, QueueState queue) {
+  public TailKeyCount(ShardRuntime runtime, Scheduler scheduler, KeyTable keys, QueueState queue) {
+    this.scheduler = scheduler;
     this.runtime = runtime;
     this.keys = keys;
     this.queue = queue;
@@ -46,7 +66,8 @@ public final class TailKeyCount {
       waiter = operation;
       partitions.addAll(queue.getTail().listWaitingPartitions());
       runtime.scheduleTask((long) Math.ceil(TIMEOUT_MS * queue.getRangeShare()), this::endWait);
-      scanNextPartition();
+      scheduler.waitingCounts.add(this);
+      scheduler.startCounts(runtime);
     }
   }
 
@@ -62,7 +83,7 @@ public final class TailKeyCount {
   private void scanNextPartition() {
     TailPartition partition = partitions.peek();
     if (partition == null || waiter == null) {
-      endWait();
+      finishCount();
       return;
     }
     long maxPosition = partition.cursor + MAX_PARTITION_MESSAGES;
@@ -93,6 +114,8 @@ public final class TailKeyCount {
     }
     if (waiter != null) {
       continuation.run();
+    } else {
+      finishCount();
     }
   }
 
@@ -109,7 +132,16 @@ public final class TailKeyCount {
     scanNextPartition();
   }
 
+  private void finishCount() {
+    fingerprints.clear();
+    fingerprints.trim();
+    scheduler.runningCount--;
+    scheduler.startCounts(runtime);
+    endWait();
+  }
+
   private void endWait() {
+    scheduler.waitingCounts.remove(this);
     DependentTask operation = waiter;
     waiter = null;
     if (operation != null) {
