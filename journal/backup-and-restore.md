@@ -47,6 +47,17 @@ Small rows miss half of the disk's speed. Write batches have one writer, one flu
 
 Ingested values are not in blob files. Draining a million restored messages of 2,000 bytes took 17.6 s and wrote 690 MB to RocksDB, against 16.1 s and 260 MB in the original (one run each).
 
+A backlog then moved into lists, whose rows went through write batches again. They are now packed into chunks, and ingested too. On an idle machine,
+`tiller scenario restore-100` restored 2.6 GB at 928, 1,089 and 1,232 MB/s, where `dd` wrote 2,870, 1,859 and 1,880: a median of 59%.
+
+| Change, before lists; 10.5 million rows on a loaded machine | Broker CPU, two runs |
+|---|---|
+| None | 8.7, 9.1 s |
+| Direct buffers for `SstFileWriter.put`; rejected, since JNI checks each buffer's class | 8.8, 8.5 s |
+| Comparing row keys without iterators | 7.8, 8.5 s |
+
+A repeated restore without a backup ID reported success for the backup that the brokers already had, although a newer one existed. It now fails, and names both.
+
 ## Who coordinates a backup
 
 | Option | Result |
@@ -63,4 +74,4 @@ The price is that temporary credentials must outlast the backup. The S3 client r
 ## Cost under load
 
 Three brokers and the load on four shared cores, 3,000 sends/s, and a backup of 2.9 GiB at the default rate. p99 was 58, 81 and 177 ms without a backup, and 69, 249 and 60 ms with one.
-Other work on the machine dominates these figures, so the effect is not yet measured.
+Other work on the machine dominates these figures, so the effect is not yet measured. `tiller scenario backup-under-load` measures it, and has not run on an idle machine.

@@ -38,3 +38,7 @@ Two checks ran by hand, with ef950c09's own tools starting the new brokers:
 
 - Its conformance and contract tests (43, with its Java, Python and TypeScript clients) passed against a cluster at level 4.
 - Its `tiller chaos` passed twice for 120 s on two old and two new brokers, with kills, pauses, partitions, power losses, emptied and rolled-back disks, splits and moves.
+
+`tiller scenario rolling-upgrade` replaces three brokers under 10,000 sends/s of the main job, from the new client. In one run on an idle machine, no queue stalled for over 312 ms.
+
+The Java client first recognized an old leader's refusal of a timer, TTL or deferral by its text. It now confirms the level before it sends one, which costs one request per client.

@@ -25,6 +25,32 @@ All but the chosen ones were only reasoned about.
 | What to list | The queues of shards with evidence | A copy without any transfer leaves no evidence |
 | | **Every shard without a majority, and all shards once a majority is contradicted** | Lists more than is lost |
 
+## In place
+
+Through a backup, two lost disks among 200 brokers mean copying every byte twice. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The catalog carries the repairs, and each leader applies them | Brings back the online repairs. |
+| The command acts as a leader, and appends a repair entry to every survivor's log | A shard with a lost voter still needs a new membership and a vouch, which the restart rule's model does not cover. |
+| Give each replica the rows in which it differs from the chosen one | Writes to every shard, and must rewrite lists whose values are in the WAL. |
+| **Leave a shard untouched, or rebuild it whole** | An untouched shard sees a power loss, and a rebuilt one a restore. Raft needs no new rule. A shard that lost only one replica is copied too. |
+
+- Only a shard that was rolled back needs a new secret and higher counters. The restore rewrites all shards because all of them are.
+- One incomplete survivor made every shard recount its queues, which would have rebuilt them all. The parts of a queue need only agree with each other.
+- Changing the directories in the same command would leave two cluster IDs after an interruption, which no second survey accepts. The files are therefore written first,
+  and `apply-recovery` repeats from them. It also runs on each broker's own machine.
+- An empty broker at a lost address joined the returning old disk's cluster, which lists that address. The procedure now sets `cluster-id`.
+
+In one run on an overloaded machine, two of six brokers were lost. The two largest of 18 backlogs were in intact shards, and 6 of 18 shards were kept.
+
+| Form | Written | Time |
+|---|---|---|
+| Through a backup, before its restore | 1,247 MiB | 32 s |
+| In place | 191 MiB | 16 s, and 20 s to apply it to four directories in turn |
+
+All 628,000 messages then arrived whole and in order. A broker's WAL and small tables are still read, one directory after the other.
+
 ## Wrong guesses
 
 - A fence above the source's epoch seemed enough to find dropped prepares. It is not: the survivor can have the new leader's first entry, and

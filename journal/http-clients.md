@@ -53,3 +53,15 @@ longer than a receive, and sharing makes the worker wait for it, so the librarie
 
 A receive is a name lookup, a request for a ticket and a flush. Reusing a ticket would save a round trip, but
 [would be valid in a partition](bugs/late-subscribe.md).
+
+`client/benchmark PORT 3000 100 1000 ROUNDS sequential` times one worker. **Python misses 600 commits/s.** The rates keep rising for tens of thousands of messages, probably while the
+brokers compile this path.
+
+| Worker, by round | Machine | With an output | Without |
+|---|---|---|---|
+| Python, on new brokers | Idle | 217, 315, 398, 344 | 346, 429, 441, 493 |
+| TypeScript, after 18,000 commits by Python | Loaded | 522, 664, 760 | 693, 720, 1,041 |
+| TypeScript, on new brokers | Loaded | 232, 299, 430 | 319, 450, 439 |
+
+Python uses 0.6 ms of CPU per message, and 1 ms with an output. Each request takes 0.3 ms of that, mostly in `http.client`. Running the next handler on the thread that
+gets the reply would save two thread switches, and was not built.

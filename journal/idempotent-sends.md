@@ -38,6 +38,9 @@ was about 1.7 GB with the filter, and went from 1.58 to 1.71 GB over the run wit
 The first benchmark found a client bug: after a split, 20,000 waiting sends stayed in batches that spanned two shards and timed out. The client
 now regroups them.
 
+`tiller scenario idempotent-sends` has replaced `SendBenchmark`. In one run with four cores per broker on a loaded machine, four rounds of 5 million records reached 105, 70, 46 and 84% of the
+producer's rate, or 178,000 to 363,000 sends/s. From 6 to 21 million records, the live heap grew by 2 MiB and resident memory by 127 MiB. A run on an idle machine exceeded its time limit of 130 s, and gave no figure.
+
 ## Open
 
 If a leader's clock is ahead for a whole window and sends carry no creation time, the horizon can end up in the future. Sends with a creation

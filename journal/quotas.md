@@ -29,3 +29,9 @@ full quota. Every answer now lists the full quotas. Making all shards track thos
 
 Workers nack a commit that is refused for its content, which after ten attempts parks the key. One team's full quota would thus park another team's keys. Answering
 `OVERLOADED` avoids that, but hides the cause from callers. The shard instead turns the nack after such a refusal into a deferral, which also covers the previous release's workers.
+
+## Uncommitted bytes
+
+A scan's sum replaced the estimate, but a scan sees only committed rows. A full quota thus lost the sends in flight, and accepted more until the next scan.
+Adding the concurrent changes to the sum could count them twice. A page now waits for the earlier changes to commit, and the changes during its read widen the sum to an
+interval. The estimate moves only if it lies outside.

@@ -52,3 +52,10 @@ loaded machine, so these alternating runs, after one to warm up, give only a rou
 
 An SQS send also reads and writes an idempotency record per message. Sends were at 49 to 68% in an earlier sitting, while messages were
 parsed and hashed on the gateway's one client thread. Moving that to the HTTP threads was not timed against the old code.
+
+On an idle machine, `tiller scenario sqs-batches --scale 0.6` gave these rates in three rounds. Its native producers have their sessions on the queue's shard.
+
+| Messages/s | Native HTTP | SQS | Median ratio |
+|---|---|---|---|
+| Send | 80,800, 90,700, 98,700 | 49,400, 70,900, 70,000 | 71% |
+| Consume | 35,200, 37,800, 42,100 | 33,800, 36,400, 36,800 | 96% |

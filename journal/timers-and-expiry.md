@@ -65,3 +65,27 @@ of 500,000 keys got two messages of 1 KiB.
 
 A timer is three rows and one read, and even the single row of a state stays below 70%. In a profile, 29% of the Java samples write checkpoints and 8% build the rows, so a
 large gain needs fewer rows per timer.
+
+### On cores of their own
+
+`tiller scenario timer-churn` gives each of three brokers four cores, and sets a million timers before it cancels them. Most of the gap above was the shared cores.
+
+| Code | Machine | Ratio to plain commits, three rounds | Commits/s with timers |
+|---|---|---|---|
+| A read per timer | Loaded | 65, 66, 81% | 306,000 to 336,000 |
+| No read for a new timer | Idle, but its host withheld 21 CPU seconds | 59, 69, 76% | 224,000 to 256,000 |
+| The same | Loaded | 66, 68, 72% | 140,000 to 187,000 |
+
+**The median still misses 70% narrowly,** and the gain of the second version is within the noise. It asks the filter of states before it reads a timer's row, builds row keys in
+one array, and checks names without a regular expression, which took 2% of the loops. The rest is the three rows: checkpoints, compactions and the cancellation's read.
+
+## A burst after a stall
+
+On the idle machine, `tiller scenario delivery-rate` counted 5,700 deliveries in one second, with a limit of 5,000. A test with 16 shards then showed two causes, at 136% and 150%:
+the timers of all shards' slots fire together after a pause, and slots that were reserved before a slow commit start together after it. Permits now lapse by the slot's planned
+time, and a slot is reserved after the commit. One later run on a loaded machine had 4,700 to 5,200, and 98 to 104 with a limit of 100.
+
+## Parked deferrals
+
+A model tester's Python worker only deferred, yet 3 of 1,960 messages were parked under broker kills with `max_attempts` 1. Two tests separate the causes. A deferral whose reply is lost
+counts no attempt. A receive whose reply is lost counts one, because the gateway was the subscriber, and nobody reports that its grant was not passed on. The guarantees now say so.
