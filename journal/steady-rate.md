@@ -29,6 +29,29 @@ most runs **measure recovery from an overload** instead. The second step offered
 The growing write buffers also end the holding of entries, so bodies reach RocksDB and the third replica. W gained nothing under overload.
 R cannot matter at this rate: by calculation, the log between two checkpoints is already as long as the retention.
 
+## Below the overload
+
+A second sitting ramped to 200,000 commits/s in 26 s, and then ran steps of 12 s on disk, with 8 shards per broker. The host withheld at most 2 s. Each row adds to the one above.
+Cells show thousand commits/s, p50 / p99 in ms, and µs per commit.
+
+| Change | 200,000 offered | 240,000 | 276,000 |
+|---|---|---|---|
+| Balanced loops alone | 176; 2,245 / 8,094; 58 | 229; 1,769 / 12,976; 42 | 232; 2,114 / 11,731; 43 |
+| 128 MiB of unflushed log instead of 32 | 201; 53 / 217; 47 | 234; 100 / 541; 43 | 218; 2,294 / 8,847; 50 |
+| Twice the held entries, buffer pool and bytes in flight | 201; 44 / 241; 46 | 239; 72 / 240; 41 | 221; 1,606 / 5,800; 47 |
+| **Rounds of 2 ms instead of 4** | 200; 42 / 114; 45 | 237; 59 / 238; 40 | **274**; 141 / 1,073; 37 |
+| Instead of those rounds: background threads at nice 7 | 202; 61 / 274; 48 | 241; 73 / 303; 42 | 247; 500 / 5,210; 44 |
+
+- **The log's window was too small.** Throttling starts at an eighth of it, which was 8 ms of writes. The first row fell behind during its ramp and never recovered.
+  The window now holds 300 ms of the disk's recent rate, so a slow disk keeps the old one.
+- **Held entries sustained an overload.** Their limit fell to 0 as the write buffers grew, and each early release made the buffers grow. At 276,000 offered, the higher limit
+  cut the disk bytes per commit from 8.9 to 7.7 KB. The limit is now 1.8 times the old one, and the pool a third larger. The bytes in flight stayed, since by calculation they suffice for 300 ms.
+- **Shorter rounds raised the peak,** although [they had lowered it](flow-control.md#three-causes) while one loop was the limit. We assume that the round's size, which follows
+  only its own loop, admitted bursts whose cost fell on the others.
+- A lower priority gained no latency, and was not built.
+
+The merged values differ from the measured ones as stated, and the order of the rows is within the noise of single runs. **The target of 100 ms is missed on this machine from 200,000 commits/s.**
+
 ## Where the time goes
 
 One profile at 280,000 commits/s on tmpfs, on a loaded machine that is faster than the one above: p50 30 ms, p99 99 ms, 32.4 µs per commit. The floor, which does only the I/O, takes 11 to 16 µs.

@@ -11,11 +11,18 @@ final class BackPressure {
   private final ReplicationSettings.Checkpoints limits;
   private final BufferMemory memory;
   private final WriteAheadLog wal;
+  private final WalWindow walWindow;
 
   BackPressure(ReplicationSettings.Checkpoints limits, BufferMemory memory, WriteAheadLog wal) {
     this.limits = limits;
     this.memory = memory;
     this.wal = wal;
+    walWindow = new WalWindow(limits);
+  }
+
+  /** Call it once per tick, on one thread. */
+  void onTick() {
+    walWindow.recordDurablePosition(wal.getDurablePosition());
   }
 
   /**
@@ -23,7 +30,7 @@ final class BackPressure {
    * refused. One checkpoint's buffers count as 0.
    */
   double getPressure() {
-    return Math.max(wal.getPendingFraction(), getCheckpointPressure());
+    return Math.max(wal.getPendingFraction(walWindow.getSizeBytes()), getCheckpointPressure());
   }
 
   /** Returns whether sends are heavily throttled or refused until a checkpoint completes. */

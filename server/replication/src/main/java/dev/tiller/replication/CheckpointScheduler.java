@@ -27,6 +27,9 @@ final class CheckpointScheduler {
 
   private static final long MIN_BUFFER_BYTES = 1 << 20;
 
+  /** Of the memory for write buffers. Below one half, held entries never pause replication. */
+  private static final double MAX_HELD_FRACTION = 0.45;
+
   private final HostContext host;
   private final EventLoop eventLoop;
   private final WriteAheadLog wal;
@@ -96,6 +99,7 @@ final class CheckpointScheduler {
 
   private void onTick() {
     tickCount++;
+    host.backPressure.onTick();
     boolean isStalled =
         isRunning.get() && host.backPressure.isCheckpointOverdue() && !host.disk.isFull();
     stallMs = isStalled ? stallMs + host.settings.tickMs() : 0;
@@ -222,8 +226,16 @@ final class CheckpointScheduler {
     return Math.max(position, releasedPosition - maxBytes);
   }
 
+  /**
+   * Returns the limit of held entries. Those that it releases early reach the store and the third
+   * replica, which makes an overload more expensive and so sustains it.
+   */
+  long getHeldBytesLimit() {
+    return Math.min(2 * getBufferBytesLimit(), (long) (MAX_HELD_FRACTION * limits.maxBufferBytes()));
+  }
+
   /** Buffered rows count as used disk space, so a small volume allows only few of them. */
-  long getBufferBytesLimit() {
+  private long getBufferBytesLimit() {
     return Math.min(
         limits.bufferBytes(),
         Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 16));

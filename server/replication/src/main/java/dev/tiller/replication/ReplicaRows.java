@@ -106,7 +106,7 @@ final class ReplicaRows {
   void releaseEntries(long nowMs, LongConsumer beforeRelease) {
     long expiryMs = nowMs - (long) MAX_HOLD_TICKS * host.settings.tickMs();
     committedEntries.releaseEntries(
-        expiryMs, host.checkpoints.getBufferBytesLimit(), beforeRelease);
+        expiryMs, host.checkpoints.getHeldBytesLimit(), beforeRelease);
     host.checkpoints.checkBufferSize();
   }
 

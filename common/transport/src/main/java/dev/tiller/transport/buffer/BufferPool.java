@@ -24,7 +24,7 @@ public final class BufferPool {
   /** The pool of {@link SharedBuffer#allocate}. It leaves most direct memory to others. */
   public static final BufferPool DEFAULT =
       new BufferPool(
-          Math.min(Runtime.getRuntime().maxMemory() / 8, PlatformDependent.maxDirectMemory() / 4));
+          Math.min(Runtime.getRuntime().maxMemory() / 6, PlatformDependent.maxDirectMemory() / 4));
 
   private final long maxSlabCount;
   private final List<SizeClass> sizeClasses = new ArrayList<>();

@@ -16,8 +16,11 @@ import java.util.List;
 public final class FlowScheduler {
   private static final int SLICES_PER_ROUND = 64;
 
-  /** A saturated loop's rounds last this long, so its system calls serve many messages each. */
-  private static final long TARGET_ROUND_NANOS = 4_000_000;
+  /**
+   * A saturated loop's rounds last this long, so its system calls serve many messages each. Longer
+   * ones admit bursts that other loops must finish. See journal/steady-rate.md.
+   */
+  private static final long TARGET_ROUND_NANOS = 2_000_000;
 
   private static final double MAX_ROUND_CHANGE_FACTOR = 1.125;
   private static final int MAX_ROUND_FACTOR = 32;

@@ -52,11 +52,11 @@ public final class BufferMemory {
   }
 
   /**
-   * Returns whether held entries are within their limit, which falls from {@code bufferBytes} to 0
+   * Returns whether held entries are within their limit, which falls from {@code maxHeldBytes} to 0
    * as the buffers grow to twice that size. They therefore never cause back-pressure.
    */
-  boolean canHoldEntries(long bufferBytes) {
-    return getHeldBytes() + getWriteBufferBytes() / 2 < bufferBytes;
+  boolean canHoldEntries(long maxHeldBytes) {
+    return getHeldBytes() + getWriteBufferBytes() / 2 < maxHeldBytes;
   }
 
   void addHeldBytes(long addedBytes) {

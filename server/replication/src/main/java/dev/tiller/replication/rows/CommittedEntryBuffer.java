@@ -149,10 +149,10 @@ public final class CommittedEntryBuffer {
    * Applies and releases the oldest entries while they await no deletion or flush, were added no
    * later than {@code expiryTime}, or exceed the broker's memory for held entries.
    *
-   * @param bufferBytes the size of the active write buffers that starts a checkpoint
+   * @param maxHeldBytes see {@link BufferMemory#canHoldEntries}
    * @param beforeRelease receives each entry's index
    */
-  public void releaseEntries(long expiryTime, long bufferBytes, LongConsumer beforeRelease) {
+  public void releaseEntries(long expiryTime, long maxHeldBytes, LongConsumer beforeRelease) {
     applyListMutations(0);
     while (!entriesByIndex.isEmpty()) {
       long index = entriesByIndex.firstLongKey();
@@ -160,7 +160,7 @@ public final class CommittedEntryBuffer {
       boolean awaitsFlush = !listEntries.isEmpty() && listEntries.getFirst().index() == index;
       if (entry.time() > expiryTime
           && (awaitsFlush || !marks.isSettledBefore(entry.endPosition()))
-          && memory.canHoldEntries(bufferBytes)) {
+          && memory.canHoldEntries(maxHeldBytes)) {
         return;
       }
       applyListMutations(index);

@@ -15,8 +15,8 @@ final class BatchBuffers implements Supplier<ByteBuffer> {
   BatchBuffers(WalSettings settings, FileSystem fileSystem) {
     this.fileSystem = fileSystem;
     bufferBytes = settings.bufferBytes();
-    // Appends already under way overshoot maxPendingBytes, and direct memory is freed only by GC.
-    maxIdleCount = 2 * (settings.maxPendingBytes() / bufferBytes + 1);
+    // A fast disk's window exceeds maxPendingBytes, and direct memory is freed only by GC.
+    maxIdleCount = 6 * (settings.maxPendingBytes() / bufferBytes + 1);
   }
 
   /** Returns the most recently used buffer, or a new one. */

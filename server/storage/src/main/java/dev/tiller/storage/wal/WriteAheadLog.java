@@ -125,12 +125,15 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
 
   /** Returns whether callers must stop admitting new work. Appends are accepted regardless. */
   public boolean isBackPressured() {
-    return getPendingFraction() >= 1;
+    return getPendingFraction(0) >= 1;
   }
 
-  /** Returns the unflushed bytes as a fraction of {@link WalSettings#maxPendingBytes}. */
-  public double getPendingFraction() {
-    return (double) (appendPosition - durablePosition) / settings.maxPendingBytes();
+  /**
+   * Returns the unflushed bytes as a fraction of {@code windowBytes}, or of {@link
+   * WalSettings#maxPendingBytes} if that is larger.
+   */
+  public double getPendingFraction(long windowBytes) {
+    return (double) (appendPosition - durablePosition) / Math.max(windowBytes, settings.maxPendingBytes());
   }
 
   /** Returns a position greater than every earlier record's and at most every later record's. */
