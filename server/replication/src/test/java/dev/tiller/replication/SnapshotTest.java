@@ -108,6 +108,8 @@ class SnapshotTest {
 
   @Test
   void recoveryDeletesAPartialSnapshot() {
+    // The old rows are deleted before the first chunk is written.
+    cluster.waitUntil(() -> follower.disk.store().listRows().isEmpty());
     cluster.waitUntil(() -> !follower.disk.store().listRows().isEmpty());
     follower.disk.store().flush();
     follower.crash();
