@@ -231,14 +231,18 @@ final class CheckpointScheduler {
    * replica, which makes an overload more expensive and so sustains it.
    */
   long getHeldBytesLimit() {
-    return Math.min(2 * getBufferBytesLimit(), (long) (MAX_HELD_FRACTION * limits.maxBufferBytes()));
+    long memoryBytes = (long) (MAX_HELD_FRACTION * limits.maxBufferBytes());
+    return limitBuffersToVolume(Math.min(2 * limits.bufferBytes(), memoryBytes));
+  }
+
+  private long getBufferBytesLimit() {
+    return limitBuffersToVolume(limits.bufferBytes());
   }
 
   /** Buffered rows count as used disk space, so a small volume allows only few of them. */
-  private long getBufferBytesLimit() {
+  private long limitBuffersToVolume(long sizeBytes) {
     return Math.min(
-        limits.bufferBytes(),
-        Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 16));
+        sizeBytes, Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 16));
   }
 
   /** On a full disk the WAL cannot grow, so it must be reused well before it is exhausted. */
