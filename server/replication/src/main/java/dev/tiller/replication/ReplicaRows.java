@@ -105,8 +105,7 @@ final class ReplicaRows {
   /** Applies and releases the entries that need not be held any longer. */
   void releaseEntries(long nowMs, LongConsumer beforeRelease) {
     long expiryMs = nowMs - (long) MAX_HOLD_TICKS * host.settings.tickMs();
-    committedEntries.releaseEntries(
-        expiryMs, host.checkpoints.getHeldBytesLimit(), beforeRelease);
+    committedEntries.releaseEntries(expiryMs, host.checkpoints.getHeldBytesLimit(), beforeRelease);
     host.checkpoints.checkBufferSize();
   }
 

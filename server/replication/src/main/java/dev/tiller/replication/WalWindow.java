@@ -3,9 +3,9 @@ package dev.tiller.replication;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /**
- * Sizes the unflushed bytes that a broker allows by the rate at which its disk flushes them. A fixed
- * size would throttle a fast disk after a pause of milliseconds, or queue seconds at a slow one. See
- * {@code journal/steady-rate.md}.
+ * Sizes the unflushed bytes that a broker allows by the rate at which its disk flushes them. A
+ * fixed size would throttle a fast disk after a pause of milliseconds, or queue seconds at a slow
+ * one. See {@code journal/steady-rate.md}.
  */
 final class WalWindow {
   /** The window holds the writes of this many ticks. */
@@ -13,7 +13,10 @@ final class WalWindow {
 
   private static final int SAMPLE_TICKS = 10;
 
-  /** The largest window is this fraction of the bytes that start a checkpoint, which follow the heap. */
+  /**
+   * The largest window is this fraction of the bytes that start a checkpoint, which follow the
+   * heap.
+   */
   private static final double MAX_BUFFER_FRACTION = 2.0 / 3;
 
   private final long maxBytes;

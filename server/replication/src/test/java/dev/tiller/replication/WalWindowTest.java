@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class WalWindowTest {
   private static final long MIB = 1 << 20;
 
-  private final WalWindow window = new WalWindow(ReplicationSettings.Checkpoints.forHeap(3072 * MIB));
+  private final WalWindow window =
+      new WalWindow(ReplicationSettings.Checkpoints.forHeap(3072 * MIB));
   private long position = 1L << 40;
 
   @Test

@@ -133,7 +133,8 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
    * WalSettings#maxPendingBytes} if that is larger.
    */
   public double getPendingFraction(long windowBytes) {
-    return (double) (appendPosition - durablePosition) / Math.max(windowBytes, settings.maxPendingBytes());
+    return (double) (appendPosition - durablePosition)
+        / Math.max(windowBytes, settings.maxPendingBytes());
   }
 
   /** Returns a position greater than every earlier record's and at most every later record's. */

@@ -94,8 +94,10 @@ class FullDiskScenarioTest {
   void emptiedBrokerIsRebuiltFromFullDisksWhileItsShardsWaitForIt(Pipeline pipeline) {
     pipeline.listBrokers().forEach(broker -> broker.getDisk().setCapacityBytes(CAPACITY_BYTES));
     Application amplifier = startAmplifier(pipeline);
-    long commitCount = awaitLastCommit(pipeline);
+    awaitLastCommit(pipeline);
     amplifier.getProcess().kill();
+    // Freed space can admit a commit that was in flight at the kill.
+    long commitCount = awaitLastCommit(pipeline);
 
     pipeline.listBrokers().forEach(broker -> broker.crashProcess(true));
     pipeline.listBrokers().get(2).getDisk().eraseData();
