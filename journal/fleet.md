@@ -274,3 +274,12 @@ predicts about 100 µs, so by this estimate the other 85 are its tunnelled netwo
 Nothing was cut for the shared clients of these runs. With a client per worker, [the standbys' hints](worker-assignment.md#subscribing-only-to-assigned-shards) were up to half of the clients' frames.
 
 The sizing formula takes the highest rate that 200 brokers held with a p99 under 1 s, 2,100 commits/s per core, and leaves a third for the loss of a zone.
+
+## A rehearsal with 20,000 separate clients
+
+`benchmarks/fleet/rehearse` ran 12 brokers and 20 parts of the load generator on 18 cores: 2,000 sends/s, 3,000 queues per stage, one stage 10 s behind, one kill and one pause.
+It verified 248,000 commits, with none lost, duplicated or reordered. The clients held about 77,000 connections, 3.8 each.
+The cores were saturated (loops about 90% busy, stalls of up to 32 s), so the run shows that the tools work and says nothing about latency.
+
+An earlier attempt with 2,000 clients per process exhausted the limit of 20,000 file descriptors. Every fourth routing refresh also opened a permanent connection, which is fixed.
+In `simulate-fleet` (12 brokers, 1,000 clients) an idle worker sends 0.41 requests/s. It still fetches the whole routing table about every 30 s.

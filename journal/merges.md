@@ -27,6 +27,12 @@ Compared by reasoning; only the last was built.
 
 A client of protocol 3 that reaches no broker for 10 minutes, during which a merge happens, must be restarted before it can use a new queue of that range.
 
+## Result
+
+One run on three real brokers, without load: 100 queues with 60,000 expected sends/s each raised the shard count from 10 to 28. Between 27 and 36 s after the last deletion it fell to 11.
+The extra shard has the living `_dead-letter` queue, which a split had moved out of its first shard. New queues then accepted sends, and `cluster recover --dry-run` of two directories found no loss.
+`ShardMergeTest` covers the same case with fake brokers.
+
 ## What went wrong
 
 - The poll for emptiness first wrote a log entry. A shard that stays for one producer name was then never idle, and 4 of 90 seeds could not compare its replicas.
