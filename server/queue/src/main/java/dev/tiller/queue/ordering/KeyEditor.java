@@ -92,7 +92,7 @@ public final class KeyEditor {
     BufferWriter writer = beginMessageRow(entry, entry.messageCount - 1);
     runtime.store.beginValue();
     message.writeRow(writer);
-    entry.lastMessagePosition = runtime.store.endInsert();
+    entry.setLastMessagePosition(runtime.store.endInsert());
   }
 
   /** Counts a message as stored now, and returns it with its ID. The caller writes its row. */
@@ -141,7 +141,6 @@ public final class KeyEditor {
     int sizeBytes = rowBytes + message.content().getHeaderCount() * DecodedSize.HEADER_BYTES;
     entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
     entry.messageCount++;
-    entry.addedCount++;
     entry.queue.recordCountChange(entry, 1);
     keys.markDirty(entry);
   }
@@ -367,7 +366,7 @@ public final class KeyEditor {
   private void deleteMessages(KeyEntry entry, int count) {
     checkState(count <= entry.messageCount, "the key has fewer than %s messages", count);
     for (int index = 0; index < count; index++) {
-      if (index == 0 && entry.headTailPosition != 0) {
+      if (index == 0 && entry.getHeadTailPosition() != 0) {
         tails.clearReference(entry);
       } else {
         beginMessageRow(entry, index);

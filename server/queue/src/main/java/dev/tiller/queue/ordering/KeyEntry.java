@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
-  static final int BASE_BYTES = 390;
+  static final int BASE_BYTES = 366;
 
   /** The size of a row with a lease, without its key and error. */
   private static final int ROW_OVERHEAD_BYTES = 80;
@@ -55,13 +55,9 @@ public final class KeyEntry {
   boolean hasStuckKeyRow;
   boolean hasTimers;
   String headTimerName = "";
-  long headTailPosition;
 
   /** The first message's row, from its admission until its grant, if memory allows. */
   @Nullable SharedBuffer headRow;
-
-  /** The number of messages that have joined the key since the entry was created. */
-  long addedCount;
 
   /** If false, {@link #headStoredAtMs} may be the time of a message that has been removed. */
   boolean headTimeExact;
@@ -72,8 +68,11 @@ public final class KeyEntry {
   /** The last batch that changed the key, or 0 once that has committed. */
   long uncommittedBatch;
 
-  /** The position of the last message's row in the log, if this entry appended it. */
-  long lastMessagePosition = RowStore.NO_POSITION;
+  /**
+   * The negated {@link #getHeadTailPosition} if there is one, and otherwise {@link
+   * #getLastMessagePosition}. A second field would cost 2% of the leases that fit in memory.
+   */
+  private long position = RowStore.NO_POSITION;
 
   boolean rowExists;
   int pinCount;
@@ -138,11 +137,6 @@ public final class KeyEntry {
   /** Returns an upper bound on the decoded size of each of the key's messages. */
   public int getMaxMessageBytes() {
     return maxMessageBytes;
-  }
-
-  /** Returns a number that grows whenever a message joins the acquired key. */
-  public long getAddedCount() {
-    return addedCount;
   }
 
   public @Nullable Lease getLease() {
@@ -232,7 +226,27 @@ public final class KeyEntry {
     return ROW_OVERHEAD_BYTES + key.length + 3 * lastError.length() + headTimerName.length();
   }
 
-  /** Returns the partition that has the row at {@link #headTailPosition}. */
+  /** Returns the position of the tail's row that holds the first message, or 0. */
+  long getHeadTailPosition() {
+    return Math.max(0, -position);
+  }
+
+  void setHeadTailPosition(long tailPosition) {
+    position = -tailPosition;
+  }
+
+  /** Returns the position of the last message's row in the log, if this entry remembers it. */
+  long getLastMessagePosition() {
+    return Math.max(RowStore.NO_POSITION, position);
+  }
+
+  void setLastMessagePosition(long logPosition) {
+    if (getHeadTailPosition() == 0) {
+      position = logPosition;
+    }
+  }
+
+  /** Returns the partition that has the row at {@link #getHeadTailPosition}. */
   TailPartition getTailPartition() {
     return requireNonNull(queue.getTail().findPartition(routeKey));
   }
@@ -293,7 +307,7 @@ public final class KeyEntry {
     hasStuckKeyRow = row.getHasStuckKeyRow();
     hasTimers = row.getHasTimers();
     headTimerName = row.getHeadTimerName();
-    headTailPosition = row.getHeadTailPosition();
+    setHeadTailPosition(row.getHeadTailPosition());
   }
 
   /** Starts a mutation of {@code table} whose key's suffix starts with {@link #key}. */

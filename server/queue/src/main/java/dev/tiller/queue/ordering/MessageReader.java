@@ -73,11 +73,11 @@ public final class MessageReader {
 
   /** Returns a view of the row of the key's message with {@code index}, if it is in memory. */
   private @Nullable SharedBuffer findRow(KeyEntry entry, long index) {
-    if (index == 0 && entry.headTailPosition != 0) {
+    if (index == 0 && entry.getHeadTailPosition() != 0) {
       return entry.headRow != null ? entry.headRow : findTailRow(entry);
     }
     SharedBuffer row =
-        index == entry.messageCount - 1 ? store.readValue(entry.lastMessagePosition) : null;
+        index == entry.messageCount - 1 ? store.readValue(entry.getLastMessagePosition()) : null;
     if (row != null) {
       return row;
     }
@@ -88,9 +88,9 @@ public final class MessageReader {
   private @Nullable SharedBuffer findTailRow(KeyEntry entry) {
     store
         .beginLookup(Tables.TAIL, entry.getTailPartition().range.start())
-        .writeLong(entry.headTailPosition);
+        .writeLong(entry.getHeadTailPosition());
     return store.endLookup() == RowLookup.FOUND
-        ? new TailRow(entry.headTailPosition, store.getFoundValue()).getMessageRow()
+        ? new TailRow(entry.getHeadTailPosition(), store.getFoundValue()).getMessageRow()
         : null;
   }
 
@@ -118,8 +118,8 @@ public final class MessageReader {
       SharedBuffer row = findRow(entry, index);
       if (row != null) {
         completeMessage(SharedBuffer.wrap(row.copyToArray(0, row.getLength())), offset);
-      } else if (index == 0 && entry.headTailPosition != 0) {
-        readTailRow(entry.headTailPosition);
+      } else if (index == 0 && entry.getHeadTailPosition() != 0) {
+        readTailRow(entry.getHeadTailPosition());
       } else {
         readRow(
             Tables.createKey(Tables.MESSAGE, entry.routeKey, entry.wrapKey(), headSequence + index),
@@ -151,7 +151,7 @@ public final class MessageReader {
             if (value != null) {
               completeMessage(
                   new TailRow(position, ValueViews.wrapValue(value)).getMessageRow(), 0);
-            } else if (entry.headSequence == headSequence && entry.headTailPosition == 0) {
+            } else if (entry.headSequence == headSequence && entry.getHeadTailPosition() == 0) {
               // The message has moved to a message row during the read.
               readMessage(0, 0);
             }

@@ -53,7 +53,7 @@ final class RowEncoder {
     writeUnsigned(KeyRow.FAILURE_NUMBER_FIELD_NUMBER, entry.failureNumber);
     writeFlag(KeyRow.HAS_TIMERS_FIELD_NUMBER, entry.hasTimers);
     writeText(KeyRow.HEAD_TIMER_NAME_FIELD_NUMBER, entry.headTimerName);
-    writeUnsigned(KeyRow.HEAD_TAIL_POSITION_FIELD_NUMBER, entry.headTailPosition);
+    writeUnsigned(KeyRow.HEAD_TAIL_POSITION_FIELD_NUMBER, entry.getHeadTailPosition());
     flushRow(writer);
   }
 

@@ -290,7 +290,7 @@ public final class TailAdmitter implements ShardComponent {
       if (entry.messageCount == 1) {
         tail.overtakingGrantCount = Math.max(0, tail.overtakingGrantCount - MAX_GRANTS_PER_KEY);
         TailRow row = prefetched.row();
-        if (entry.headTailPosition != 0 && !runtime.prefetchMemory.isExhausted()) {
+        if (entry.getHeadTailPosition() != 0 && !runtime.prefetchMemory.isExhausted()) {
           tail.hasCachedHeads = true;
           entry.cacheHeadRow(row.getMessageRow(), runtime.prefetchMemory);
         }

@@ -11,7 +11,6 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
-import dev.tiller.shard.RowStore;
 import dev.tiller.transport.buffer.BufferWriter;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -149,19 +148,18 @@ public final class TailEditor {
     // A key's sequences never repeat only because each of its messages consumes a number here.
     editor.extendKey(entry, metadata.allocateNumber(), message, rowBytes + bodyRowBytes);
     if (entry.messageCount == 1 && !tail.isClosed(partition)) {
-      entry.headTailPosition = row.position();
-      entry.lastMessagePosition = RowStore.NO_POSITION;
+      entry.setHeadTailPosition(row.position());
       partition.addReference(row.position());
       return 0;
     }
-    entry.lastMessagePosition = copyRow(entry, entry.messageCount - 1, row);
+    entry.setLastMessagePosition(copyRow(entry, entry.messageCount - 1, row));
     trimIfFinished(entry.queue, partition);
     return rowBytes;
   }
 
   /** Copies an admitted row if it holds the key's first message, and returns the copied bytes. */
   int replaceReference(KeyEntry entry, TailRow row) {
-    if (entry.headTailPosition != row.position()) {
+    if (entry.getHeadTailPosition() != row.position()) {
       return 0;
     }
     copyRow(entry, 0, row);
@@ -172,8 +170,8 @@ public final class TailEditor {
   /** Ends the key's reference to the row of its first message, which a later trim deletes. */
   void clearReference(KeyEntry entry) {
     TailPartition partition = entry.getTailPartition();
-    partition.removeReference(entry.headTailPosition);
-    entry.headTailPosition = 0;
+    partition.removeReference(entry.getHeadTailPosition());
+    entry.setHeadTailPosition(0);
     entry.cacheHeadRow(null, runtime.prefetchMemory);
     keys.markDirty(entry);
     trimIfFinished(entry.queue, partition);

@@ -36,12 +36,12 @@ public final class TailSearch {
     TailPartition partition =
         entry.queue.hasTail() ? entry.queue.getTail().findPartition(entry.routeKey) : null;
     if (partition == null || partition.getWaitingCount() == 0) {
-      return new KeyMessages(entry, null, minPosition);
+      return new KeyMessages(null, minPosition);
     }
     snapshots.computeIfAbsent(partition, unused -> new TailSnapshot(runtime, partition));
     return messagesByFingerprint.computeIfAbsent(
         TailIndex.computeFingerprint(entry.routeKey, entry.key),
-        unused -> new KeyMessages(entry, partition, minPosition));
+        unused -> new KeyMessages(partition, minPosition));
   }
 
   /** Runs {@code onFound}, possibly inline, once the results are complete. */
@@ -61,8 +61,9 @@ public final class TailSearch {
 
   private boolean addMessage(long position, long fingerprint) {
     KeyMessages messages = messagesByFingerprint.get(fingerprint);
-    if (messages != null) {
+    if (messages != null && position > requireNonNull(messages.partition).cursor) {
       messages.foundCount++;
+      messages.lastPosition = position;
       if (position >= messages.minPosition) {
         messages.truncated |= messages.positions.size() == maxPositionCount;
         if (!messages.truncated) {
@@ -75,24 +76,23 @@ public final class TailSearch {
 
   /** The messages that one key had in the tail at the start of the search. */
   public final class KeyMessages {
-    private final KeyEntry entry;
     private final @Nullable TailPartition partition;
     private final long minPosition;
-    private final long initialAddedCount;
     private final LongList positions = new LongArrayList(0);
     private long foundCount;
+    private long lastPosition;
     private boolean truncated;
 
-    private KeyMessages(KeyEntry entry, @Nullable TailPartition partition, long minPosition) {
-      this.entry = entry;
+    private KeyMessages(@Nullable TailPartition partition, long minPosition) {
       this.partition = partition;
       this.minPosition = minPosition;
-      initialAddedCount = entry.addedCount;
     }
 
-    /** Returns how many of them have not been admitted since. */
+    /** Returns how many of them still wait, or more if the key is being consumed. */
     public long getCount() {
-      return Math.max(0, foundCount - (entry.addedCount - initialAddedCount));
+      return partition == null || lastPosition <= partition.cursor
+          ? 0
+          : foundCount - (positions.size() - listPositions().size());
     }
 
     /** Returns the recorded positions of those that still wait. */
