@@ -36,6 +36,7 @@ public final class Workload {
   private final RevocationActor revocation;
   private final boolean usesStateTtl;
   private @Nullable BackupActor backupActor;
+  private final List<RecordedEvent.FinalState> finalStates = new ArrayList<>();
   private final List<DrainedActor> drainedActors = new ArrayList<>();
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
 
@@ -128,21 +129,8 @@ public final class Workload {
   /** Stops sending, runs until every queue is empty, and records each key's final state. */
   public void drainQueues() {
     traffic.stopTraffic();
-    long deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
-    String problem;
-    do {
-      restartClientsWithoutBroker();
-      long eventCount = history.getEventCount();
-      scheduler.runForMs(POLL_INTERVAL_MS);
-      try {
-        problem = tryRecordFinalStates(eventCount);
-      } catch (CompletionException exception) {
-        problem = exception.toString();
-      }
-    } while (problem != null && scheduler.getNowMs() < deadlineMs);
-    if (problem != null) {
-      throw new AssertionError("no progress: " + problem);
-    }
+    readFinalStates();
+    long eventCount = history.getEventCount();
     traffic.stopSteps();
     if (backupActor != null) {
       backupActor.verifyOriginal();
@@ -155,6 +143,29 @@ public final class Workload {
           cluster
               .getAdmin()
               .putQueue(StateTtlActor.QUEUE, StateTtlActor.OPTIONS.withStateTtl(Duration.ZERO)));
+    }
+    if (history.getEventCount() != eventCount) {
+      // A client that was still connecting has resumed its sends.
+      readFinalStates();
+    }
+    finalStates.forEach(history::recordEvent);
+  }
+
+  private void readFinalStates() {
+    long deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
+    String problem;
+    do {
+      restartClientsWithoutBroker();
+      long eventCount = history.getEventCount();
+      scheduler.runForMs(POLL_INTERVAL_MS);
+      try {
+        problem = tryReadFinalStates(eventCount);
+      } catch (CompletionException exception) {
+        problem = exception.toString();
+      }
+    } while (problem != null && scheduler.getNowMs() < deadlineMs);
+    if (problem != null) {
+      throw new AssertionError("no progress: " + problem);
     }
   }
 
@@ -256,8 +267,8 @@ public final class Workload {
     return null;
   }
 
-  /** Returns why the run is not over, or else null after recording the final states. */
-  private @Nullable String tryRecordFinalStates(long eventCount) {
+  /** Returns why the run is not over, or else null after setting {@link #finalStates}. */
+  private @Nullable String tryReadFinalStates(long eventCount) {
     String problem = findUndrainedQueue();
     if (problem != null) {
       return problem;
@@ -282,8 +293,9 @@ public final class Workload {
     if (history.getEventCount() != eventCount) {
       return "clients are still active";
     }
+    finalStates.clear();
     reads.forEach(
-        (address, read) -> history.recordEvent(new RecordedEvent.FinalState(address, read.join())));
+        (address, read) -> finalStates.add(new RecordedEvent.FinalState(address, read.join())));
     return null;
   }
 }
