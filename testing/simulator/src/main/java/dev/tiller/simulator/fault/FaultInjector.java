@@ -32,6 +32,9 @@ public final class FaultInjector {
   /** Relays, hedged connects and the detection of slow brokers start only after some seconds. */
   private static final int LONG_FAULT_EXTENSION_MS = 6000;
 
+  /** A replication link that began to connect during a fault makes its next attempt after this. */
+  private static final int RECONNECT_INTERVAL_MS = 4000;
+
   /** How long after the last fault every shard must serve. */
   private static final int RECOVERY_TIMEOUT_MS = 20_000;
 
@@ -173,7 +176,12 @@ public final class FaultInjector {
     switch (fault) {
       case SLOW_BROKER, DISK_STALL, READ_STALL, FAILED_FSYNC, FULL_DISK ->
           stalls.recordImpairment(broker, durationMs);
-      case SLOW_CONNECTS, CONNECTION_RESET, UNRELIABLE_FRAMES ->
+      case SLOW_CONNECTS ->
+          cluster
+              .listBrokers()
+              .forEach(
+                  machine -> stalls.recordImpairment(machine, durationMs + RECONNECT_INTERVAL_MS));
+      case CONNECTION_RESET, UNRELIABLE_FRAMES ->
           cluster.listBrokers().forEach(machine -> stalls.recordImpairment(machine, durationMs));
       default -> {}
     }

@@ -1,5 +1,6 @@
 package dev.tiller.simulator.fault;
 
+import com.google.common.collect.Sets;
 import dev.tiller.broker.Broker;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
@@ -7,8 +8,10 @@ import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -109,19 +112,22 @@ final class StallMonitor {
                         replicas.stream().filter(other -> areConnected(leader, other)).toList()));
   }
 
+  /** Each pair must be connected: the only voter that reaches all others may have a shorter log. */
   private boolean hasHealthyMajority(List<Replica> replicas) {
-    List<Replica> healthy = replicas.stream().filter(this::isHealthy).toList();
-    return healthy.stream()
+    Set<Replica> healthy =
+        replicas.stream()
+            .filter(this::isHealthy)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    return Sets.powerSet(healthy).stream()
+        .map(List::copyOf)
         .anyMatch(
-            replica ->
-                isMajority(
-                    replica,
-                    healthy.stream()
-                        .filter(other -> areConnected(replica, other))
-                        .filter(
-                            other ->
-                                other.status().membership().equals(replica.status().membership()))
-                        .toList()));
+            group -> !group.isEmpty() && isMajority(group.get(0), group) && canElectLeader(group));
+  }
+
+  private boolean canElectLeader(List<Replica> group) {
+    return group.stream().map(replica -> replica.status().membership()).distinct().count() == 1
+        && group.stream()
+            .allMatch(first -> group.stream().allMatch(second -> areConnected(first, second)));
   }
 
   private boolean isHealthy(Replica replica) {

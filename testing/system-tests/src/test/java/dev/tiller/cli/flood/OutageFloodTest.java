@@ -208,7 +208,7 @@ class OutageFloodTest {
             () -> assertFewRequests(ChildProcess.runUtility(jcmd, pid, "GC.class_histogram")));
   }
 
-  /** An idle broker has only the calls of heartbeats and transfers. */
+  /** An idle broker has only the calls of heartbeats and transfers, and each caller's one watch. */
   private static void assertFewRequests(String histogram) {
     assertThat(histogram).contains("dev.tiller.broker.Broker");
 
@@ -218,7 +218,8 @@ class OutageFloodTest {
         .map(line -> List.of(line.strip().split(" +")))
         .filter(columns -> columns.size() > 3 && REQUEST_CLASSES.contains(columns.get(3)))
         .forEach(
-            columns -> assertThat(Long.parseLong(columns.get(1))).as(columns.get(3)).isLessThan(8));
+            columns ->
+                assertThat(Long.parseLong(columns.get(1))).as(columns.get(3)).isLessThan(16));
   }
 
   private static void awaitZero(LocalBroker broker, String metricName) {
