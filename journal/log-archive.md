@@ -20,3 +20,18 @@ The leader names the position that its slowest follower needs, and the broker ke
 usually has the entries too. A new leader does not know how much a silent follower has, so it keeps its whole log until that one answers. For its predecessor it keeps only the last 3-6 s before the election.
 
 The positions of entries are only in memory. If the leader restarts too, the follower gets a snapshot.
+
+## Measurements
+
+`tiller scenario absent-broker`, one run each on a loaded machine:
+
+| Build | Backlog | Missed, MiB | Received, MiB | Ready after |
+|---|---|---|---|---|
+| First version | 5 GB | 763 | 3,749 | 39 s |
+| With the fix below | 2.5 GB | 435 | 443 | 12 s |
+
+The first version passed its tests and failed here. A restarted follower that rejects an entry resets its match index on the leader, which then dropped the archive
+just before it was needed. The leader now remembers the last match index.
+
+A replica with 50 ms of disk delay under constant writes, as in `CatchUpScenarioTest`, was healthy at the end of four of six seeds and took 4-12 snapshots.
+Without the archive it was healthy in two, and took 4-44. Such a replica is at the limit of its speed either way.

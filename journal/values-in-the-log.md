@@ -76,3 +76,18 @@ Every run verified all effects.
 
 Runs that skip sends commit more than they store, which lowers their bytes per commit. On the disk, the rate stops at the disk's limit. In the tmpfs run, zero-filling
 new segments took 9.6 µs per offered commit, while the host withheld 258 CPU seconds. All code of lists together took about 2.5% of the CPU time, without RocksDB's seeks.
+
+On a loaded machine with tmpfs, RocksDB's seeks for pages of lists took 5.8% of the CPU time at 120,000 commits/s. `ChunkCache` answers most of those pages without a seek;
+its gain in CPU time is unmeasured.
+
+### Reading ahead in cold segments
+
+[A patch](values-in-the-log-read-ahead.patch) loads 64 KiB into the page cache at the second read of that extent. It is not merged, because the kernel already reads ahead: without the
+patch, the disk's reads averaged 12-60 KB. `tiller scenario cold-drain --scale 0.1` took 8.7 s without it and 8.4 s with it, in one run each on a loaded machine. Its mean rates were
+87,000 and 102,000 commits/s, and its slowest seconds 69% and 51% of those.
+
+## What remains
+
+- New segments are still zero-filled, so a growing backlog writes its bytes twice. Java 17 has no `fallocate`, and a sparse file could lack space in the middle of a flush.
+- A message that changes shards is also logged twice in its source's outbox, which is about a quarter of the bytes.
+- Values that a replica received in a snapshot are in blob files, as before.
