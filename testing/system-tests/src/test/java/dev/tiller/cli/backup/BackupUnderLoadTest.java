@@ -13,9 +13,12 @@ import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.Transaction;
 import dev.tiller.client.Worker;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.RestoreOptions;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.verifier.Json;
 import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.LocalCluster;
@@ -27,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,7 +73,7 @@ class BackupUnderLoadTest {
     int savedBeforeS3;
     int savedBeforeDirectory;
     JsonNode created;
-    try (LocalCluster cluster = buildCluster(3).start();
+    try (LocalCluster cluster = buildCluster(4).start();
         TillerClient client = cluster.createClientBuilder().requestTimeout(TIMEOUT).build()) {
       client.getAdminClient().createQueue(INPUT, QueueOptions.DEFAULT).join();
       client.getAdminClient().createQueue(OUTPUT, QueueOptions.DEFAULT).join();
@@ -82,7 +86,9 @@ class BackupUnderLoadTest {
         String bootstrap = "--bootstrap=" + cluster.getBootstrap();
         await().atMost(TIMEOUT).until(() -> savedRounds.get() >= 20);
         savedBeforeS3 = savedRounds.get();
+        Callable<Boolean> areChangesComplete = startSplitAndMove(client.getAdminClient());
         created = runCommand("backup", "create", "--to=" + S3_URL, bootstrap).parseLastLine();
+        await().atMost(TIMEOUT).until(areChangesComplete);
         cluster.getBroker(2).getProcess().kill();
         savedBeforeDirectory = savedRounds.get();
         runCommand("backup", "create", "--to=" + backups, bootstrap).parseLastLine();
@@ -98,13 +104,38 @@ class BackupUnderLoadTest {
     assertThat(listed.at("/backups/0/backup_id")).isEqualTo(created.get("backup_id"));
     JsonNode verified = runCommand("backup", "verify", "--from=" + S3_URL).parseLastLine();
     assertThat(verified.get("size_bytes")).isEqualTo(created.get("total_bytes"));
-    verifyRestore(buildCluster(4), S3_URL, 0, savedBeforeS3);
+    verifyRestore(buildCluster(3), S3_URL, 0, savedBeforeS3);
     verifyRestore(buildCluster(1), backups.toString(), 1, savedBeforeDirectory);
 
     Path damagedFile = damageLargestFile(backups);
     Result damaged = runCommand("backup", "verify", "--from=" + backups);
     assertThat(damaged.exitCode()).isEqualTo(1);
     assertThat(damaged.output()).contains(damagedFile + " is damaged");
+  }
+
+  /** Splits the input and moves a replica of the output. Returns the test for their end. */
+  private static Callable<Boolean> startSplitAndMove(AdminClient admin) {
+    admin.setBalancingEnabled(false).join();
+    long splitKey = RouteKeys.ofHash(admin.getQueue(INPUT).join().id(), 1 << 31);
+    long outputKey = RouteKeys.ofHash(admin.getQueue(OUTPUT).join().id(), 0);
+    ClusterStatus.Shard output = findShard(admin, outputKey);
+    int targetId =
+        IntStream.rangeClosed(1, 4)
+            .filter(id -> !output.replicaIds().contains(id))
+            .findAny()
+            .orElseThrow();
+    admin.splitShard(findShard(admin, splitKey).shardId(), splitKey).join();
+    admin.moveReplica(output.shardId(), output.leaderId(), targetId).join();
+    return () ->
+        findShard(admin, splitKey).startKey() == splitKey
+            && !findShard(admin, outputKey).replicaIds().contains(output.leaderId());
+  }
+
+  private static ClusterStatus.Shard findShard(AdminClient admin, long routeKey) {
+    return admin.getClusterStatus(true).join().shards().stream()
+        .filter(shard -> shard.startKey() <= routeKey && routeKey < shard.endKey())
+        .findAny()
+        .orElseThrow();
   }
 
   private void verifyRestore(
