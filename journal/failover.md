@@ -93,8 +93,38 @@ An irrelevant setting moves the unchanged code almost as much. At `--rate 1800`,
 | The controller's leader is silent | Agents waited for their own timeout, so the status waited 1.5 s after each election for their heartbeats. | They receive the announcement, and it waits 0.8 s. | `BrokerFaultTest` |
 
 - A pre-vote in the tick of the step-down failed in one seed of ten: that tick's heartbeat could arrive after it. It now waits for one tick.
+- With a round trip above one tick, the former leader's repeated pre-vote cancelled its successor's campaign, which cost another timeout. `StallMonitor` found that; such a request now cancels nothing.
 - Pauses are measured on the control loop, without the time in which it ran or waited for a core. An overloaded or throttled broker would otherwise pass its load on to the next.
 - Only a third of the forwarders can be avoided as slow, because direct connections would add to an overload.
+
+## On real processes
+
+Three brokers with 4 cores each, on an otherwise idle 32-core machine, at 6dce54ee. `tiller scenario failover` found a peak of 196,000 commits/s in the first run, during which the host withheld CPU time.
+The other two ran `failover-fixed-rate` at the same 118,000 commits/s. A time limit ended two runs before their last fault. No run reported a violation.
+
+| Fault | Longest stall, ms | Target | One run at 40,000 commits/s on a loaded machine, at 0e0f3e57 |
+|---|---|---|---|
+| Pause | 645, 763, 902 | 500: missed | 416 |
+| Partition | 564, 529, 558 | 500: missed | 397 |
+| One-way link | 1,888, 1,430, 1,755 | 1,500: missed twice | 2,286, before its fix |
+| Flapping link | 620, 477, 577 | 1,500 | 355 |
+| Starvation | 288, 318, 422 | 750 | 478 |
+| SIGTERM | 108, 116, 77 | 75: missed | 101 |
+| SIGKILL | 328 | 150: missed | 276 |
+
+Two survivors of three run at 90% of their peak, so p99 stayed at 1 to 4 s after most faults. Logging each step at 40,000 commits/s on the loaded machine, which itself adds time, gave:
+
+| Milliseconds since the fault | SIGKILL | Pause |
+|---|---|---|
+| The leader is lost | 29 to 33 | 272 to 288 |
+| Elected | 35 to 51 | 288 to 319 |
+| Serving, after the deferred voter has received up to 450 KB per shard | 42 to 112 | 326 to 515 |
+
+The slowest shards shared a loop with the new controller. A first failover loads about 185 classes there, half of them lambdas, which probably explains why the pause, the first fault, stalls longer than the partition.
+A class archive (AppCDS) and a cache of recent entries on followers were not tried.
+
+With 500,000 leases, a pause stalled 901 to 1,118 ms on the loaded machine instead of 2.3 to 2.5 s, and nothing was redelivered. The target is 750. Serving begins after about 500 ms, and the retried
+commits then wait for their reads, beside the scans that load every lease.
 
 ## Remedies without a gain
 
@@ -102,9 +132,10 @@ An irrelevant setting moves the unchanged code almost as much. At `--rate 1800`,
 |---|---|
 | Sending to the deferred voter after three mean commit waits, at least 20 ms, instead of 100: [failover-hedge.patch](failover-hedge.patch) | With `--pause 80/500`, p99 was 142 to 161 ms instead of 142 to 167, and 4% fewer bytes were omitted. The same broker's leaderships stall for longer than its followers. |
 | Huge pages for native memory, `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | Sockets closed 55 and 67 ms after SIGKILL, against 44 and 56. About 400 MB stayed in small pages either way. |
+| Pausing the scan of keys after a page of leases, for four times its read time | With 500,000 leases, one run stalled 966 ms, and ready keys waited 5.7 s. |
 | No speculative compilation, `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | One run each on a loaded machine: a pause stalled 506 ms instead of 563, and a kill 279 instead of 222. |
 
 ## The simulator's bound
 
 `StallMonitor` fails a seed whose shard lacks a working leader for 3 s while a majority is verified, responsive and connected. In 300 seeds, 30 such stalls reached 1 s and three reached 1.7 s.
-The only one above 2 s was the monitor's error: a shorter block of a link does not release the frames that a longer one holds. The planted bug `leader-without-quorum-stays` fails 2 of 44 seeds.
+The only one above 2 s was the monitor's error: a shorter block of a link does not release the frames that a longer one holds. Later false alarms had two causes: a majority must be connected in each pair, and a connect that began in a slow phase is repeated only after 4 s. The planted bug `leader-without-quorum-stays` fails 2 of 44 seeds.

@@ -143,6 +143,11 @@ final class Election {
     timerStartTick = currentTick - timeoutTicks;
   }
 
+  /** Lets no pre-vote request of {@code requesterId} cancel a campaign in this term. */
+  void preventYieldTo(int requesterId) {
+    yieldTerms.put(requesterId, log.getCurrentTerm());
+  }
+
   void cancelCampaign() {
     role = Role.FOLLOWER;
   }

@@ -524,6 +524,7 @@ public final class RaftNode {
     election.onVoteRequest(message, request, hasActiveLeader() && !isFromFormerLeader);
     if (isFromFormerLeader) {
       // It may receive nothing, so this replica campaigns even if it has granted the request.
+      election.preventYieldTo(message.senderId());
       onConnectionReset(message.senderId());
     }
   }

@@ -1,5 +1,6 @@
 package dev.tiller.raft;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.tiller.raft.TestCluster.CONVERGENCE_MS;
 import static dev.tiller.raft.TestCluster.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,17 +47,18 @@ class ElectionTest {
     assertThat(durationsMs[P99_INDEX]).isLessThan(1550);
   }
 
-  @Test
-  void leaderThatReceivesNothingIsReplacedAsSoonAsItStepsDown() {
+  @ParameterizedTest
+  @CsvSource({"2, 1300", "60, 1900"})
+  void leaderThatReceivesNothingIsReplacedAsSoonAsItStepsDown(int delayMs, int maxDurationMs) {
     long[] durationsMs =
         measureFailovers(
-            3,
-            failingCluster -> {
-              failingCluster.dropFilter = envelope -> envelope.receiverId() == 1;
+            3, failingCluster -> {
+ failingCluster.networkDelayMs = () -> delayMs + failingCluster.random.nextInt(-1, 2);
+ failingCluster.dropFilter = envelope -> envelope.receiverId() == 1;
               failingCluster.waitUntil(() -> failingCluster.getNode(1).getRole() != Role.LEADER);
             });
 
-    assertThat(durationsMs[P99_INDEX]).isLessThan(1300);
+    assertThat(durationsMs[P99_INDEX]).isLessThan(maxDurationMs);
   }
 
   @Test

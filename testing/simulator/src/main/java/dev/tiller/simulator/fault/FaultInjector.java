@@ -174,7 +174,7 @@ public final class FaultInjector {
 
   private void recordImpairment(Fault fault, SimulatedBroker broker, int durationMs) {
     switch (fault) {
-      case SLOW_BROKER, DISK_STALL, READ_STALL, FAILED_FSYNC, FULL_DISK ->
+      case DISK_STALL, READ_STALL, FAILED_FSYNC, FULL_DISK ->
           stalls.recordImpairment(broker, durationMs);
       case SLOW_CONNECTS ->
           cluster
@@ -300,7 +300,12 @@ public final class FaultInjector {
   private void slowDownBroker(SimulatedBroker broker, int durationMs) {
     List<IntConsumer> delaySetters =
         List.of(broker.getProcess()::setDelayMs, broker::setDiskDelayMs, broker::setNetworkDelayMs);
-    applyDelay(scheduler.drawElement(delaySetters), scheduler.drawValue(50, 300, 700), durationMs);
+    IntConsumer delaySetter = scheduler.drawElement(delaySetters);
+    int delayMs = scheduler.drawValue(50, 300, 700);
+    applyDelay(delaySetter, delayMs, durationMs);
+    // A task or frame from the fault's last moment is still delayed in full.
+    lastRepairMs = Math.max(lastRepairMs, scheduler.getNowMs() + durationMs + delayMs);
+    stalls.recordImpairment(broker, durationMs + delayMs);
   }
 
   private void applyDelay(IntConsumer delaySetter, int delayMs, int durationMs) {
