@@ -1,6 +1,5 @@
 package dev.tiller.raft;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.tiller.raft.TestCluster.CONVERGENCE_MS;
 import static dev.tiller.raft.TestCluster.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are simulated time. */
@@ -52,9 +52,10 @@ class ElectionTest {
   void leaderThatReceivesNothingIsReplacedAsSoonAsItStepsDown(int delayMs, int maxDurationMs) {
     long[] durationsMs =
         measureFailovers(
-            3, failingCluster -> {
- failingCluster.networkDelayMs = () -> delayMs + failingCluster.random.nextInt(-1, 2);
- failingCluster.dropFilter = envelope -> envelope.receiverId() == 1;
+            3,
+            failingCluster -> {
+              failingCluster.networkDelayMs = () -> delayMs + failingCluster.random.nextInt(-1, 2);
+              failingCluster.dropFilter = envelope -> envelope.receiverId() == 1;
               failingCluster.waitUntil(() -> failingCluster.getNode(1).getRole() != Role.LEADER);
             });
 
