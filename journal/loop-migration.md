@@ -30,3 +30,13 @@ cluster of up to 8 brokers, and one per loop beyond, where more shards would add
 
 At first that applied to any load. Six simulated brokers at 35% of their capacity then split 18 shards at once, which stalled them for 600 ms and balanced nothing that needed it.
 Shards beyond the initial ones now need 4,000 sends/s each.
+
+The first planner only moved shards, and counted a loop's followers and connections in their weights. With two shards on each loop it found no move, and left loops at 74, 62, 42 and 73% of a core.
+It now also exchanges two shards. A restarted service has a cold cache of states, so a broker places its shards by their expected loads before the traffic arrives.
+
+## Result
+
+`freight.json` on three brokers of 4 cores, one run each. At 240,000 commits/s on an idle machine, the loops used 62, 65, 71 and 61%; 85, 63, 59 and 63%; and 64, 70, 65 and 72%.
+Of the 33 migrations in six runs, 28 were in the first 5 s. The stall of one migration is not measured. Alone, the change [did not keep that machine from collapsing](steady-rate.md#below-the-overload).
+
+The simulator migrates random shards as one of its faults. 500 seeds passed with the first planner, and 200 with the present one.

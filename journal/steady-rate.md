@@ -52,6 +52,14 @@ Cells show thousand commits/s, p50 / p99 in ms, and µs per commit.
 
 The merged values differ from the measured ones as stated, and the order of the rows is within the noise of single runs. **The target of 100 ms is missed on this machine from 200,000 commits/s.**
 
+Two checks of the merged build followed, neither a timing:
+
+- Six simulated brokers (`simulate-fleet --cost-scale 20 --rate 1200,1800,2400`) peaked at 4,030 commits/s with rounds of 2 ms and 4,033 with 4 ms. At 3,600, p99 was 332 and 317 ms.
+- On cores that other work took half of, with 250,000 commits/s offered on tmpfs, it reached 148,000 at 32 µs. 4e661627, before all these changes, reached 102,000 at 34 µs.
+
+The [18% that were lost under overload](cost-of-release-0.4.md) were not traced to a commit. Compacting the third copy is 2.3% of a profile in all, and no hook of the new features is among
+the costliest methods. Whether a run collapses as above varies the rate by more than 18%, which may be the whole explanation.
+
 ## Where the time goes
 
 One profile at 280,000 commits/s on tmpfs, on a loaded machine that is faster than the one above: p50 30 ms, p99 99 ms, 32.4 µs per commit. The floor, which does only the I/O, takes 11 to 16 µs.
@@ -95,3 +103,9 @@ The machine was loaded, more so in the last two runs. Earlier pacing saves CPU t
 
 At 80,000 commits/s on the loaded machine, five seconds had a p99 above 100 ms. The first two are class loading and interpretation; in the next, the expected rates split eight shards
 under traffic. `-XX:Tier3DelayOn=1` was worse (p99 of the run 2.7 s against 1.0 s). Without the optimizing compiler it was 0.7 s, so that compiler's queue is not the cause.
+
+## Quiet queues beside a flood
+
+Nothing was built. A prototype that limits the loops' utilization protects them at half of the flood's rate. The main job's own small queues are quiet queues too, so such a limit would also apply
+while it catches up after a pause, and a load above the limit would never recover. The shorter rounds should help, since a quiet message waits for a loop at every step. The larger window
+of the log should hurt where a fast disk is saturated. Neither effect is measured: `overload` gave no usable peak on the loaded machine.
