@@ -123,7 +123,7 @@ Two survivors of three run at 90% of their peak, so p99 stayed at 1 to 4 s after
 The slowest shards shared a loop with the new controller. A first failover loads about 185 classes there, half of them lambdas, which probably explains why the pause, the first fault, stalls longer than the partition.
 A class archive (AppCDS) and a cache of recent entries on followers were not tried.
 
-With 500,000 leases, a pause stalled 901 to 1,118 ms on the loaded machine instead of 2.3 to 2.5 s, and nothing was redelivered. The target is 750. Serving begins after about 500 ms, and the retried
+With 500,000 leases, a pause stalled 901, 1,118 and, on the latest of three builds, 1,692 ms on the loaded machine, instead of 2.3 to 2.5 s, and nothing was redelivered. The target is 750. Serving begins after about 500 ms, and the retried
 commits then wait for their reads, beside the scans that load every lease.
 
 ## Remedies without a gain
