@@ -66,8 +66,9 @@ Real brokers on tmpfs, one run each: 500 MB of states, 20 MB/s of sends that rew
 
 Its lag can shrink only if the shard slows to its speed or the replica moves. The first lets one bad disk throttle a healthy majority. The controller does the second for a
 broker that stays slow, if another has room. No client waits meanwhile, and if the quorum comes to need that replica, the writes wait and it catches up.
-The replica of `CatchUpScenarioTest.replicaWithASlowDiskCatchesUp`, with 50 ms of delay, was long taken for such a case. It has caught up since
-[the larger catch-up window](bugs/log-reads-slower-than-writes.md) and the log archive; which of the two did it was not isolated. The figures below precede both.
+`CatchUpScenarioTest.replicaThatIsSlowerThanTheWritesCatchesUp` is therefore still expected to fail; it also checks that the replica catches up once the writes end.
+Its delay was 50 ms until the larger catch-up window and the log archive let that replica catch up in four seeds of six; it is now 100 ms.
+Snapshots are not its cause: with the same slow disk and no erasure, the replica falls behind too.
 
 Two attempts let a leader hold its batches while a responsive follower lacked over a quarter of the retained log. Each cell is one simulated run of 120 s with 40 sends/s,
 and has the slowest send and the seconds in which the shard was healthy. The replica of the first row was also erased, as in that test.

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class CatchUpScenarioTest {
   private static final int BODY_BYTES = 900;
@@ -61,9 +63,12 @@ class CatchUpScenarioTest {
   }
 
   @Test
-  void replicaWithASlowDiskCatchesUp() {
+  @ExpectedToFail(
+      value = "A shard does not slow down for a replica that its quorum does not need",
+      withExceptions = AssertionFailedError.class)
+  void replicaThatIsSlowerThanTheWritesCatchesUp() {
     verifyCatchUpUnderLoad(
-        createPipelines().findFirst().orElseThrow(), broker -> broker.setDiskDelayMs(50));
+        createPipelines().findFirst().orElseThrow(), broker -> broker.setDiskDelayMs(100));
   }
 
   @Test
