@@ -31,6 +31,7 @@ final class StallMonitor {
   private final Scheduler scheduler;
   private final Map<SimulatedBroker, Long> impairedUntilMs = new HashMap<>();
   private final List<Replica> polledReplicas = new ArrayList<>();
+  private final Map<Integer, Long> maxAppliedIndexes = new HashMap<>();
   private Map<Integer, Long> stallStartTimesMs = Map.of();
   private long pollCount;
   private boolean isStopped;
@@ -87,7 +88,9 @@ final class StallMonitor {
         .collect(Collectors.groupingBy(replica -> replica.status().shardId()))
         .forEach(
             (shardId, replicas) -> {
-              if (!hasWorkingLeader(replicas) && hasHealthyMajority(replicas)) {
+              if (!recordProgress(shardId, replicas)
+                  && !hasWorkingLeader(replicas)
+                  && hasHealthyMajority(replicas)) {
                 long startMs = stallStartTimesMs.getOrDefault(shardId, scheduler.getNowMs());
                 startTimesMs.put(shardId, startMs);
 
@@ -99,6 +102,15 @@ final class StallMonitor {
               }
             });
     stallStartTimesMs = startTimesMs;
+  }
+
+  /** Returns whether the shard has committed since the last poll, as over a relayed link. */
+  private boolean recordProgress(int shardId, List<Replica> replicas) {
+    long appliedIndex =
+        replicas.stream().mapToLong(replica -> replica.status().appliedIndex()).max().orElse(0);
+    long previousIndex = maxAppliedIndexes.getOrDefault(shardId, 0L);
+    maxAppliedIndexes.put(shardId, Math.max(previousIndex, appliedIndex));
+    return appliedIndex > previousIndex;
   }
 
   private boolean hasWorkingLeader(List<Replica> replicas) {
