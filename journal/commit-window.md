@@ -41,3 +41,20 @@ followed the CPU time that the host withheld (2, 8 and 50 s; 1, 4 and 13 s), so 
 - **Review found two ways in which a failed shard starved healthy keys.** Slots returned only when a run ended, not when its commit left
   the window unanswered. And later parts of a run waited for earlier outputs without a timeout, while holding the broker's budget.
   A reply that waits for another shard releases its request for the same reason.
+
+## Slow start
+
+The window bounds the commits in flight, but a new worker leased its whole concurrency before it knew their size. It also got all its slots back whenever
+no commit was pending or one timed out. A worker now starts with 32 slots (`SlowStart`), and after large commits they return three at a time.
+
+`tiller scenario backlog-outputs` on an idle machine, one run each. The hosts differed, and the second withheld much CPU time.
+
+| | Longest stall | Expired leases | Peak leases | Commits/s |
+|---|---|---|---|---|
+| Before | 9.0 s | 525 | 20,559 | 299,000 |
+| After | 2.8 s | 0 | 11,661 | 229,000 |
+
+The target of 1 s is missed, and it is not known how much of the lower rate is due to the host. Runs on a shared machine still stalled for 10 s or more.
+
+- The first version raised the capacity 5 ms after each grant. Cold handlers took longer than that, so it was raised before any commit was seen.
+- One slot per slow handler made the growth linear, because such a handler frees none.

@@ -77,8 +77,25 @@ Each is one run, and verified all effects.
 Admission takes 2% of the CPU time and appends 1.8%, including the copy of the body. The rest of the gap to `freight.json` is the third replica's copy
 of each body, in sockets and the log, and the read. The key table takes under 1.5%, so it was not flattened.
 
-An idle run of the second build at 160,000 is no result: flow control throttled the sends while the JIT compiled the commit path, the workers used up the backlog, and
-the measured 165,000 commits/s had a lag of under 1 s.
+**160,000 commits/s was not held at the full lag** in any of three runs, two of them on an idle machine. The sends fell behind while the JIT compiled the commit path. Flow control then
+finishes before it admits, so the sends stayed at 12,000-67,000/s while the workers used up the backlog. The best step had 149,000 commits/s at 65 µs, with a backlog of 400,000 instead of 1.6 million.
+The last of these runs also reported a stall of 10 s. Its measurement began 8 s after the start, within the workers' initial lag, which probably explains it.
+
+`freight.json` at 380,000 offered commits/s on tmpfs, in steps of 10 s, alternating with a build that starts no tail. The host withheld CPU time, and the rates follow that, so no difference is shown.
+
+| | Commits/s, thousands | CPU per commit, µs | Seconds withheld, in runs of |
+|---|---|---|---|
+| Without tails | 269, 228, 275 | 41, 45, 39 | 16, 54, 7, of 58 s each |
+| With tails | 213, 236, 315 | 47, 43, 35 | 144 of 114 s, 101 of 168 s, 49 of 217 s |
+
+Scenarios, one run each:
+
+| Scenario | Result | Target |
+|---|---|---|
+| `idle-backlog`, scale 0.5 | 79.9% of the rate alone | 80% |
+| `cold-drain`, scale 0.4, on disk | 41,000-120,000 commits/s per 5 s; stopped before its verdict | 160,000 |
+| `backlog-leases`, scale 0.6, on tmpfs and a shared machine | A stall of 0.7 s | 2 s |
+| The same in full, on disk, twice | 3,000-116,000 commits/s per 5 s; stopped before its verdict | 2 s |
 
 ## What went wrong
 
@@ -86,6 +103,7 @@ the measured 165,000 commits/s had a lag of under 1 s.
 - Admission for a queue without workers would copy the messages of every key that has two. It waits for a subscription.
 - Seed 4104684 of the first design was a move that never finished: after 120 s the learner still had no snapshot of a shard of 630 KB, which kept growing.
 - A split removed the child's partitions from memory, although reads of the old leader still ran until that batch had committed. One seed in 1,200 found it.
+- Three new fields made a key's entry 24 bytes larger, so 483,000 leases fitted in 1 GiB of heap instead of 514,000. One is gone, and another shares a field.
 - The quota's scan counted committed rows that were not yet trimmed, and did not repeat. Three seeds in 500 found it.
 
 ## What remains
