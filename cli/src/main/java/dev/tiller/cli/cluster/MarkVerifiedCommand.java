@@ -1,9 +1,5 @@
 package dev.tiller.cli.cluster;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
-
 import dev.tiller.cli.common.DestructiveCommand;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
@@ -16,7 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -86,23 +83,37 @@ public final class MarkVerifiedCommand extends DestructiveCommand {
       StringBuilder message = new StringBuilder(outcome);
       waitingShards.forEach(
           (reason, ids) -> message.append(" Shards %s still wait: %s.".formatted(ids, reason)));
-      throw new IllegalStateException(
-          message
-              + " A shard needs a majority of verified replicas, and a replica that lost its data cannot be vouched for.");
+      if (!waitingShards.keySet().stream().allMatch(WaitReasons::isDemotion)) {
+        message.append(
+            " A shard needs a majority of verified replicas, and a replica that lost its data cannot be vouched for.");
+      }
+      throw new IllegalStateException(message.toString());
     }
   }
 
   /** Returns the IDs of the selected shards that have no quorum, by reason. */
   private Map<String, List<Integer>> groupWaitingShards(AdminClient admin, String address) {
-    return admin.describeBroker(address).join().replicas().stream()
-        .filter(
-            replica ->
-                isSelected(replica) && replica.leaderId() == 0 && !replica.waitReason().isEmpty())
-        .collect(
-            groupingBy(
-                BrokerDescription.Replica::waitReason,
-                TreeMap::new,
-                mapping(BrokerDescription.Replica::shardId, toList())));
+    List<BrokerDescription.Replica> replicas =
+        admin.describeBroker(address).join().replicas().stream()
+            .filter(replica -> isSelected(replica) && replica.leaderId() == 0)
+            .toList();
+    return replicas.isEmpty()
+        ? Map.of()
+        : WaitReasons.groupShardIds(replicas, describeReachableBrokers(admin));
+  }
+
+  private static List<BrokerDescription> describeReachableBrokers(AdminClient admin) {
+    List<CompletableFuture<List<BrokerDescription>>> responses =
+        admin.getBrokerAddresses().exceptionally(failure -> Map.of()).join().values().stream()
+            .map(
+                address ->
+                    admin
+                        .describeBroker(address)
+                        .thenApply(description -> List.of(description))
+                        .orTimeout(CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionally(failure -> List.of()))
+            .toList();
+    return responses.stream().flatMap(response -> response.join().stream()).toList();
   }
 
   private boolean isSelected(BrokerDescription.Replica replica) {

@@ -13,10 +13,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -194,17 +193,13 @@ final class StatusCommand extends ClientCommand {
 
   private void printBrokerViews(List<BrokerView> views) {
     Table table = new Table().addRow("BROKER", "ADDRESS", "STATE");
+    List<BrokerDescription> descriptions =
+        views.stream().flatMap(view -> Stream.ofNullable(view.description())).toList();
     for (BrokerView view : views) {
       BrokerDescription description = view.description();
       table.addRow(view.brokerId(), view.address(), description == null ? view.error() : "up");
       if (description != null) {
-        description.replicas().stream()
-            .filter(replica -> !replica.waitReason().isEmpty())
-            .collect(
-                Collectors.groupingBy(
-                    BrokerDescription.Replica::waitReason,
-                    TreeMap::new,
-                    Collectors.mapping(BrokerDescription.Replica::shardId, Collectors.toList())))
+        WaitReasons.groupShardIds(description.replicas(), descriptions)
             .forEach(
                 (reason, shardIds) ->
                     table.addRow(view.brokerId(), view.address(), reason + ": shards " + shardIds));

@@ -262,14 +262,19 @@ final class Election {
       }
     }
     Demotion demotion = log.getMembership().getDemotion();
+    boolean isPairVoterUnreachable =
+        awaitedVoters.stream()
+            .filter(voter -> voter.replicaId() != demotion.getVoterId())
+            .anyMatch(voter -> voter.reason() == WaitReason.UNREACHABLE);
     if (demotion.getVoterId() != RaftNode.NO_REPLICA
-        && !demotion.getJoint()
+        && (!demotion.getJoint() || isPairVoterUnreachable)
         && awaitedVoters.stream().noneMatch(voter -> voter.reason() == WaitReason.EMPTY)) {
       // Neither the demoted voter nor a vouch would complete a quorum.
       awaitedVoters.removeIf(
           voter ->
               voter.replicaId() == demotion.getVoterId()
                   || voter.reason() == WaitReason.UNVERIFIED);
+      awaitedVoters.add(new AwaitedVoter(demotion.getVoterId(), WaitReason.DEMOTED));
     }
     // Only voters send the pre-votes from which this is known.
     return quorum.isReached() || !local.isVoter() ? List.of() : List.copyOf(awaitedVoters);

@@ -76,7 +76,8 @@ class DemotionTest {
 
     assertNoLeaderServes();
     assertThat(cluster.getNode(2).getStatus().awaitedVoters())
-        .containsExactly(new AwaitedVoter(1, WaitReason.UNREACHABLE));
+        .containsExactly(
+            new AwaitedVoter(1, WaitReason.UNREACHABLE), new AwaitedVoter(3, WaitReason.DEMOTED));
     cluster.healNetwork();
     assertGroupCommitsAfter("x");
   }

@@ -97,6 +97,7 @@ final class ReplicaStatuses {
           case EMPTY -> WaitReason.EMPTY;
           case INCOMPLETE -> WaitReason.INCOMPLETE;
           case DIVERGED -> WaitReason.DIVERGED;
+          case DEMOTED -> WaitReason.DEMOTED;
         };
     return new AwaitedBroker(voter.replicaId(), reason);
   }

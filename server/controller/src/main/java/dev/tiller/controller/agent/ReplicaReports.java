@@ -94,6 +94,8 @@ final class ReplicaReports {
           case EMPTY -> "restarted with lost data";
           case INCOMPLETE -> "lacks the last entries, without which its rows are incomplete";
           case DIVERGED -> "has committed other entries than the leader, so saved data was lost";
+          case DEMOTED ->
+              "was demoted, so no vouch helps: start each unreachable broker, or replace its disk";
         };
     return "broker " + awaited.brokerId() + " " + condition;
   }

@@ -74,7 +74,9 @@ public record ReplicaStatus(
     /** Its log omits writes, and lacks the entries that replace them, so it cannot lead. */
     INCOMPLETE,
     /** It has committed entries that the leader lacks, so the leader does not serve. */
-    DIVERGED
+    DIVERGED,
+    /** It was demoted, so every quorum needs both other voters. */
+    DEMOTED
   }
 
   /** What a leader has waited for, for longer than load explains. */

@@ -67,6 +67,24 @@ class RecoveryProcedureTest {
   }
 
   @ScenarioTest
+  void waitReasonNamesTheDemotionThatAVouchCannotEnd(Pipeline pipeline) {
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    brokers.get(1).crashProcess(false);
+    pipeline.saveMessages(KEY, "a");
+    pipeline.runForMs(15_000);
+    brokers.get(2).crashProcess(false);
+    brokers.get(1).startProcess();
+    pipeline.runForMs(3000);
+
+    vouchForDisk(pipeline, brokers.get(1));
+
+    assertShardsWait(pipeline, brokers.get(0), "broker 2 was demoted");
+    assertShardsWait(pipeline, brokers.get(0), "broker 3 is unreachable");
+    brokers.get(2).startProcess();
+    pipeline.verifyEffects(Map.of(KEY, "a"));
+  }
+
+  @ScenarioTest
   void shardWithTwoEmptyDisksWaitsDespiteAVouchUntilOneOfThemIsPutBack(Pipeline pipeline) {
     pipeline.saveMessages(KEY, "ab");
     List<SimulatedBroker> brokers = pipeline.listBrokers();
