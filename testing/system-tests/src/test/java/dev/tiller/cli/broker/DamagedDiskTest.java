@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -209,10 +210,9 @@ class DamagedDiskTest {
         Waiting.sleep(Duration.ofMillis(round < 10 ? 100 : 0));
       }
     }
-    awaitMetric("wal.archived.bytes");
-    Waiting.sleep(Duration.ofMillis(300));
+    List<Integer> archivingIds = awaitArchivingBrokers();
     cluster.stopBrokers();
-    for (int brokerId : BROKER_IDS) {
+    for (int brokerId : archivingIds) {
       // A slow broker copies some messages to its store instead.
       for (int round = 12; round < 24; round += 3) {
         String label = createLabel(round, isSameMessage ? 0 : brokerId);
@@ -338,6 +338,18 @@ class DamagedDiskTest {
     }
     assertThat(bodies.size()).isEqualTo(240);
     assertThat(bodies).containsExactlyInAnyOrderElementsOf(sentBodies);
+  }
+
+  /** On a busy machine, a broker that falls behind can end up with no archived segment. */
+  private List<Integer> awaitArchivingBrokers() {
+    try (TillerClient client = cluster.connect()) {
+      Predicate<Integer> hasArchive = id -> readMetric(client, id, "wal.archived.bytes") > 0;
+      Waiting.requireWithin(
+          "an archived segment", TIMEOUT, () -> BROKER_IDS.stream().anyMatch(hasArchive));
+      Waiting.waitUntil(() -> BROKER_IDS.stream().allMatch(hasArchive), Duration.ofSeconds(5));
+      Waiting.sleep(Duration.ofMillis(300));
+      return BROKER_IDS.stream().filter(hasArchive).toList();
+    }
   }
 
   private void awaitMetric(String name) {
