@@ -42,6 +42,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [idle-connections.md](idle-connections.md) | Idle connections |
 | [interfaces.md](interfaces.md) | HTTP, the command line and TLS beside the Java client |
 | [jvm-options.md](jvm-options.md) | JVM options |
+| [kafka-with-lag.md](kafka-with-lag.md) | Kafka and Tiller with lagging workers |
 | [keys-outside-memory.md](keys-outside-memory.md) | Timers and inspection of keys outside memory |
 | [lease-clock.md](lease-clock.md) | The lease clock |
 | [lease-storms.md](lease-storms.md) | Failover and expiry with 500,000 leases |
@@ -59,6 +60,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [outbox.md](outbox.md) | The outbox |
 | [packets.md](packets.md) | Packets per commit |
 | [partial-failures.md](partial-failures.md) | Missing links, slow handshakes and slow brokers |
+| [performance-of-earlier-releases.md](performance-of-earlier-releases.md) | Measurements of releases 0.1.0 to 0.3 |
 | [placement-and-balancing.md](placement-and-balancing.md) | Placement and balancing |
 | [placement-by-capacity.md](placement-by-capacity.md) | Placement by capacity |
 | [planner-thread.md](planner-thread.md) | The planner's thread, and the repair delay |

@@ -1,7 +1,7 @@
 # What the fixes of protocol 3 cost
 
 Commits 14245a5 and d8129efe alternated three times on an otherwise idle virtual machine with 32 cores, with the command of the
-[short runs](../docs/performance.md#short-runs). Every run verified its effects. The host withheld 22 s of CPU time from the first run of 14245a5,
+[short runs](performance-of-earlier-releases.md#short-runs). Every run verified its effects. The host withheld 22 s of CPU time from the first run of 14245a5,
 and at most 2.1 s from any other.
 
 | | 14245a5 | d8129efe |

@@ -11,7 +11,7 @@ Those entries have the gain of each change.
 ## Targets
 
 The peak rose 1.6 times and the median latency at moderate load halved, but **most targets are missed**.
-[Performance](../docs/performance.md#main-job) has the methods and each run. The second column is from the same alternating runs, except
+[Performance](performance-of-earlier-releases.md#main-job) has the methods and each run. The second column is from the same alternating runs, except
 the first row, allocation and the 20 million keys, which were measured earlier.
 
 | Measure | 0.1.0 | Target | Now | |
@@ -24,12 +24,12 @@ the first row, allocation and the 20 million keys, which were measured earlier.
 | Network bytes per commit | 8.1-9.3 KB | 7.5 KB | 7.2 KB over 5 minutes; up to 7.7 at the peak | Met below the peak |
 | p50 at 60,000 commits/s | 22-23 ms | 10 ms | 12-13 ms | Missed |
 | p99 at 2,000 sends/s | 7.0-8.3 ms | No worse | 9.0-9.9 ms | Missed: worse in each run |
-| 20 million keys with state, against 1 million | 66% | 80% | See the [scale scenarios](../docs/performance.md#backlog-state-and-disk) | |
+| 20 million keys with state, against 1 million | 66% | 80% | See the [scale scenarios](performance-of-earlier-releases.md#backlog-state-and-disk) | |
 | Each variant | | None slower | 1.04 to 1.55 times the throughput, and a lower p50 | Met, in one run each |
 | Small payloads, one queue, many queues, named producers | | 1.5 times as fast | 1.46, 1.18, 1.55 and 1.49 times | Missed by three |
 
 The variants' ratios are rough, because several runs, mostly of 0.1.0, reached all that was offered. Fan-out gained least. Without staging
-it writes 11.8 KB per commit at 100,000 commits/s instead of 8.2. [Separate machines](../docs/performance.md#separate-machines) had their own
+it writes 11.8 KB per commit at 100,000 commits/s instead of 8.2. [Separate machines](performance-of-earlier-releases.md#separate-machines) had their own
 targets of 8 KB of disk and 9 KB of network bytes.
 
 ## Layers

@@ -46,6 +46,9 @@ Silence was chosen. It loses only if the second fault starts before C is promote
 failure. It also needs no evidence from the links. The delay of 6 s restarts with each leader, and leaves room for one change of leader within 15 s.
 It also restarts in a split's children: a model tester found three shards waiting 14 s after a failure under load. Counting each peer's silence per broker would end that, and was not tried.
 
+A model tester found that case on real processes: pauses of 8 s that pass from one broker to the next with no gap stopped sends for 16 s, and none with a gap of 1 s or
+without demotion. Nothing was lost.
+
 A voter that lacks only its link to the leader would be demoted for as long as that lasts, although it forms a quorum with the other follower. That follower
 therefore reports its pre-votes to the leader. A voter with an incomplete log sends none, and is still demoted.
 
