@@ -6,7 +6,7 @@
     </encoder>
   </appender>
   <!-- Reports the log of a broker process that crashed. -->
-  <logger name="dev.tiller.verifier.cluster" level="WARN"/>
+  <logger name="dev.tiller.localcluster" level="WARN"/>
   <root level="${TILLER_LOG_LEVEL:-OFF}">
     <appender-ref ref="console"/>
   </root>

@@ -10,7 +10,7 @@ import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.junit.EmbeddedBroker;
 import dev.tiller.junit.TillerExtension;
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -15,7 +15,7 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.junit.EmbeddedBroker;
 import dev.tiller.junit.TillerExtension;
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.junit.EmbeddedBroker;
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.Directories;
-import dev.tiller.verifier.cluster.Ports;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

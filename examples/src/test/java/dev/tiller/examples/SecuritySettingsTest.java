@@ -3,8 +3,8 @@ package dev.tiller.examples;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.Ports;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.Ports;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tiller.cli.demo;
 
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

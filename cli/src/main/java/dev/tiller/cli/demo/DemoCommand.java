@@ -1,8 +1,8 @@
 package dev.tiller.cli.demo;
 
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.Json;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.Json;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

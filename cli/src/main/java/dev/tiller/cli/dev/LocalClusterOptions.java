@@ -1,6 +1,6 @@
 package dev.tiller.cli.dev;
 
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.LocalBroker;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

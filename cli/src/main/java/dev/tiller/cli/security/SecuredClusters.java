@@ -1,6 +1,6 @@
 package dev.tiller.cli.security;
 
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package dev.tiller.sqs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.verifier.cluster.Ports;
+import dev.tiller.localcluster.Ports;
 import java.util.List;
 import java.util.Set;
 import org.elasticmq.NodeAddress;

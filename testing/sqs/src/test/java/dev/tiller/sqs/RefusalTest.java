@@ -5,8 +5,8 @@ import static dev.tiller.sqs.RawCaller.formatDate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.sqs.RawCaller.Reply;
-import dev.tiller.verifier.cluster.LocalCluster;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import dev.tiller.cli.security.SecuredClusters;
 import dev.tiller.cli.security.SecurityFiles;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.TokenGrant;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

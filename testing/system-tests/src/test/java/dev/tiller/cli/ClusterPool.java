@@ -1,6 +1,6 @@
 package dev.tiller.cli;
 
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Queue;

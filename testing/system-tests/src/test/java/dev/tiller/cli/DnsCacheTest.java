@@ -3,8 +3,8 @@ package dev.tiller.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

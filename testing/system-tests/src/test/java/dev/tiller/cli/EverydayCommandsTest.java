@@ -13,7 +13,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

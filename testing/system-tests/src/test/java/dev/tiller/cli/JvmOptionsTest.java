@@ -2,7 +2,7 @@ package dev.tiller.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

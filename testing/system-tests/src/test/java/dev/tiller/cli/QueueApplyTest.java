@@ -3,7 +3,7 @@ package dev.tiller.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.http.HttpCaller;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -3,8 +3,8 @@ package dev.tiller.cli;
 import static java.util.function.Predicate.not;
 
 import dev.tiller.cli.ClusterPool.Reservation;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
 import java.util.List;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;

@@ -1,5 +1,6 @@
 package dev.tiller.verifier;
 
+import dev.tiller.localcluster.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;

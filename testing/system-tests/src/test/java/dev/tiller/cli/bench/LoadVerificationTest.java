@@ -9,7 +9,7 @@ import dev.tiller.client.Producer;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;

@@ -3,8 +3,8 @@ package dev.tiller.cli.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tiller.localcluster.ChildProcess;
 import dev.tiller.storage.DataDirectory;
-import dev.tiller.verifier.cluster.ChildProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

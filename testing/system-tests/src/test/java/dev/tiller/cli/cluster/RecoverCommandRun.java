@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tiller.cli.Tiller;
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

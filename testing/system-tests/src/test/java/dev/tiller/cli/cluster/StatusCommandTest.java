@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.SharedCluster;
 import dev.tiller.cli.Tiller;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import java.io.PrintWriter;

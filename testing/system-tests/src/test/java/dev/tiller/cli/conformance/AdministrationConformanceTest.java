@@ -8,7 +8,7 @@ import dev.tiller.cli.security.UsesSecuredCluster;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.LocalBroker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tiller.gateway.json.JsonOutput;
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.LocalBroker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

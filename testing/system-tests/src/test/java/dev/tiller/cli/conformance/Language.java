@@ -1,7 +1,7 @@
 package dev.tiller.cli.conformance;
 
 import dev.tiller.cli.SharedCluster;
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

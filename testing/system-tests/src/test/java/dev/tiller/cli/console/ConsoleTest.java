@@ -17,7 +17,7 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.TopicAdmin;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

@@ -9,7 +9,7 @@ import dev.tiller.cli.SharedCluster;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.LocalBroker;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

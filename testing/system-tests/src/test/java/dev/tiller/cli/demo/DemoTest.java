@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.SharedCluster;
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.tiller.cli.flood;
 
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.LocalBroker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

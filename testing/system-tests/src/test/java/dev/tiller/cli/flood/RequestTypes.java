@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tiller.cli.http.HttpCaller;
+import dev.tiller.localcluster.LocalBroker;
 import dev.tiller.protocol.packed.RequestType;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.verifier.cluster.LocalBroker;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.tiller.cli.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.LocalBroker;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;

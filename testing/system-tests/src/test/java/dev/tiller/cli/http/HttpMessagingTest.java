@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tiller.localcluster.LocalBroker;
 import dev.tiller.protocol.Limits;
-import dev.tiller.verifier.cluster.LocalBroker;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;

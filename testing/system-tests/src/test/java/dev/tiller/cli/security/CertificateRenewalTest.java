@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tiller.cli.SharedCluster;
 import dev.tiller.client.TillerClient;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.transport.netty.TlsContexts;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.URI;

@@ -14,7 +14,7 @@ import dev.tiller.client.admin.ProducerInfo;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.admin.TokenGrant;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

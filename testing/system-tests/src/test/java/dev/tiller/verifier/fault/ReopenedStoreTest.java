@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.localcluster.ChildProcess;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbSettings;
-import dev.tiller.verifier.cluster.ChildProcess;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,6 +1,6 @@
 package dev.tiller.cli.bench;
 
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -1,8 +1,8 @@
 package dev.tiller.cli.bench;
 
 import dev.tiller.cli.dev.LocalClusterOptions;
-import dev.tiller.verifier.Json;
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.Json;
+import dev.tiller.localcluster.LocalBroker;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;

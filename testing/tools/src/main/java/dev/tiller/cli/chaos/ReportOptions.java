@@ -2,7 +2,7 @@ package dev.tiller.cli.chaos;
 
 import dev.tiller.cli.bench.AttributionPrinter;
 import dev.tiller.cli.bench.ResultPrinter;
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import dev.tiller.verifier.recording.HistoryReport;
 import dev.tiller.verifier.verification.Verdict;
 import java.io.PrintWriter;

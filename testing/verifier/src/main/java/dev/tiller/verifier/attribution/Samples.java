@@ -1,8 +1,8 @@
 package dev.tiller.verifier.attribution;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tiller.localcluster.Json;
 import dev.tiller.protocol.wire.Wait;
-import dev.tiller.verifier.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.tiller.verifier.chaos;
 
-import dev.tiller.verifier.cluster.Directories;
+import dev.tiller.localcluster.Directories;
 import dev.tiller.verifier.fault.FaultInjector;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tiller.verifier.chaos;
 
-import dev.tiller.verifier.cluster.Directories;
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.LocalBroker;
 import dev.tiller.verifier.fault.FaultInjector;
 import java.nio.file.Files;
 import java.nio.file.Path;

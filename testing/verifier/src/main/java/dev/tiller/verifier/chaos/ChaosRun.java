@@ -1,9 +1,9 @@
 package dev.tiller.verifier.chaos;
 
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.cluster.Directories;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.recording.HistoryReport;
 import dev.tiller.verifier.recording.Recording;
 import dev.tiller.verifier.recording.RecordingOptions;

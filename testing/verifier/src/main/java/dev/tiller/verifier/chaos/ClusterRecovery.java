@@ -4,7 +4,7 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.ClusterStatus.Health;
-import dev.tiller.verifier.Waiting;
+import dev.tiller.localcluster.Waiting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tiller.verifier.chaos;
 
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.Directories;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.Waiting;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.tiller.verifier.chaos;
 
 import dev.tiller.client.admin.AdminClient;
-import dev.tiller.verifier.Waiting;
+import dev.tiller.localcluster.Waiting;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

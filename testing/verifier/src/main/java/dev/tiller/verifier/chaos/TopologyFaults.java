@@ -4,8 +4,8 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.ClusterStatus.Shard;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.verifier.Waiting;
 import java.time.Duration;
 import java.util.List;
 

@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.tiller.verifier.cluster.Directories;
-import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.LocalBroker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

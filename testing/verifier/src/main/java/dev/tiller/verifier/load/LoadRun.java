@@ -2,8 +2,8 @@ package dev.tiller.verifier.load;
 
 import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.TillerClient;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.RequestPipeline;
-import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.measurement.BrokerMonitor;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.verification.EffectSummary;

@@ -3,7 +3,7 @@ package dev.tiller.verifier.load;
 import dev.tiller.client.Message;
 import dev.tiller.client.Producer;
 import dev.tiller.client.SendReceipt;
-import dev.tiller.verifier.Futures;
+import dev.tiller.localcluster.Futures;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.verification.Item;

@@ -3,7 +3,7 @@ package dev.tiller.verifier.measurement;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerMetrics;
-import dev.tiller.verifier.Futures;
+import dev.tiller.localcluster.Futures;
 import dev.tiller.verifier.workload.Schedule;
 import java.lang.management.ManagementFactory;
 import java.util.Collection;

@@ -1,6 +1,6 @@
 package dev.tiller.verifier.measurement;
 
-import dev.tiller.verifier.Waiting;
+import dev.tiller.localcluster.Waiting;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.LongSupplier;

@@ -1,6 +1,6 @@
 package dev.tiller.verifier.recording;
 
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import dev.tiller.verifier.recording.ClientProcessMain.Role;
 import java.nio.file.Path;
 import java.util.List;

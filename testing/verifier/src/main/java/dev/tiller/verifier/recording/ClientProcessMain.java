@@ -2,10 +2,10 @@ package dev.tiller.verifier.recording;
 
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.localcluster.Futures;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.protocol.wire.WaitReport;
-import dev.tiller.verifier.Futures;
 import dev.tiller.verifier.attribution.WaitPoller;
 import dev.tiller.verifier.load.Part;
 import dev.tiller.verifier.load.RunContext;

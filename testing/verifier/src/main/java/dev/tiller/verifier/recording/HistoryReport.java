@@ -1,7 +1,7 @@
 package dev.tiller.verifier.recording;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import dev.tiller.verifier.attribution.Samples;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.Event;

@@ -1,13 +1,13 @@
 package dev.tiller.verifier.recording;
 
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.Futures;
-import dev.tiller.verifier.Json;
-import dev.tiller.verifier.Waiting;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.Futures;
+import dev.tiller.localcluster.Json;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.attribution.SampleLimits;
 import dev.tiller.verifier.attribution.WaitCollector;
 import dev.tiller.verifier.attribution.WaitPoller;
-import dev.tiller.verifier.cluster.Directories;
 import dev.tiller.verifier.load.Part;
 import dev.tiller.verifier.load.RunContext;
 import dev.tiller.verifier.load.RunQueues;

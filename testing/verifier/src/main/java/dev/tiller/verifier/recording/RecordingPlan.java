@@ -1,6 +1,6 @@
 package dev.tiller.verifier.recording;
 
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.workload.Workload.Stage;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.Producer;
 import dev.tiller.client.SendReceipt;
-import dev.tiller.verifier.Futures;
+import dev.tiller.localcluster.Futures;
 import dev.tiller.verifier.load.ErrorLog;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.recording.RecordedEvent.Answer;

@@ -1,8 +1,8 @@
 package dev.tiller.verifier.recording;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.RequestPipeline;
-import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.load.MessageFactory;
 import dev.tiller.verifier.load.RunContext;
 import dev.tiller.verifier.recording.RecordedEvent.Delivered;

@@ -1,8 +1,8 @@
 package dev.tiller.verifier.scenario;
 
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;

@@ -2,7 +2,7 @@ package dev.tiller.verifier.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

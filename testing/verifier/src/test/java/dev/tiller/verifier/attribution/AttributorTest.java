@@ -3,10 +3,10 @@ package dev.tiller.verifier.attribution;
 import static dev.tiller.protocol.waits.WaitSampler.NO_SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.localcluster.Json;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.protocol.wire.Wait.Stage;
 import dev.tiller.protocol.wire.WaitReport;
-import dev.tiller.verifier.Json;
 import dev.tiller.verifier.attribution.Samples.Leadership;
 import dev.tiller.verifier.attribution.Samples.WaitInterval;
 import dev.tiller.verifier.measurement.RunClock;

@@ -2,7 +2,7 @@ package dev.tiller.verifier.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.localcluster.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import dev.tiller.verifier.attribution.Samples;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.MetricNames;

@@ -3,7 +3,7 @@ package dev.tiller.verifier.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import dev.tiller.verifier.workload.WorkloadParser;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package dev.tiller.verifier.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.verifier.Json;
+import dev.tiller.localcluster.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,8 +3,8 @@ package dev.tiller.cli.bench.interfaces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.cli.security.SecurityFiles;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;

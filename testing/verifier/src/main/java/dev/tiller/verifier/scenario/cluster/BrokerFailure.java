@@ -1,10 +1,10 @@
 package dev.tiller.verifier.scenario.cluster;
 
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
-import dev.tiller.verifier.cluster.PeriodicPause;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.PeriodicPause;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.fault.FaultInjector;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package dev.tiller.verifier.scenario.cluster;
 
 import dev.tiller.client.admin.ClusterStatus;
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;

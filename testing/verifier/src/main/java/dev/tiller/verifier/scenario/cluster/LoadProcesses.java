@@ -1,10 +1,10 @@
 package dev.tiller.verifier.scenario.cluster;
 
-import dev.tiller.verifier.Json;
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.Json;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.PartSummary;
 import dev.tiller.verifier.workload.WorkloadBuilder;

@@ -2,8 +2,8 @@ package dev.tiller.verifier.scenario.cluster;
 
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.verifier.cluster.LocalCluster;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;

@@ -1,6 +1,6 @@
 package dev.tiller.verifier.scenario.cluster;
 
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.scenario.Scenario;

@@ -1,7 +1,7 @@
 package dev.tiller.verifier.scenario.cluster;
 
 import dev.tiller.client.admin.ClusterStatus;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;

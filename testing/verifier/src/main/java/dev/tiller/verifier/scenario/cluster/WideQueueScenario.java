@@ -1,7 +1,7 @@
 package dev.tiller.verifier.scenario.cluster;
 
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadRun;
 import dev.tiller.verifier.measurement.StepResult;

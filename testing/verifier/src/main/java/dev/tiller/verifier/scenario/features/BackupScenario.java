@@ -2,7 +2,7 @@ package dev.tiller.verifier.scenario.features;
 
 import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.BackupProgress;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;
 import dev.tiller.verifier.scenario.Scenario;

@@ -8,7 +8,7 @@ import dev.tiller.client.Transaction;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

@@ -2,8 +2,8 @@ package dev.tiller.verifier.scenario.features;
 
 import com.google.common.base.Suppliers;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;

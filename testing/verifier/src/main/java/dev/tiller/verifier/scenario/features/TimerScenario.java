@@ -2,7 +2,7 @@ package dev.tiller.verifier.scenario.features;
 
 import dev.tiller.client.Transaction;
 import dev.tiller.client.admin.QueueStats;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;

@@ -1,8 +1,8 @@
 package dev.tiller.verifier.scenario.scale;
 
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.load.LoadRun;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.scenario.Scenario;

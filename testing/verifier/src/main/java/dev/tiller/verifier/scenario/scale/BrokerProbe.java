@@ -1,11 +1,11 @@
 package dev.tiller.verifier.scenario.scale;
 
 import dev.tiller.client.TillerClient;
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.ChildProcess;
-import dev.tiller.verifier.cluster.Directories;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.scenario.ScenarioReport;
 import java.io.IOException;
 import java.nio.file.Files;

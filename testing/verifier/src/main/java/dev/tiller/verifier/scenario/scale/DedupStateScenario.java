@@ -1,11 +1,11 @@
 package dev.tiller.verifier.scenario.scale;
 
 import com.google.common.math.Stats;
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.Directories;
-import dev.tiller.verifier.cluster.Leaders;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.Directories;
+import dev.tiller.localcluster.Leaders;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.fault.FaultInjector;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;

@@ -6,7 +6,7 @@ import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.fault.FaultInjector;
 import dev.tiller.verifier.measurement.StepResult;
 import dev.tiller.verifier.scenario.Scenario;

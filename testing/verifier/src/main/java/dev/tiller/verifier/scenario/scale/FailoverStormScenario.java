@@ -1,8 +1,8 @@
 package dev.tiller.verifier.scenario.scale;
 
-import dev.tiller.verifier.cluster.Leaders;
-import dev.tiller.verifier.cluster.LocalBroker;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.Leaders;
+import dev.tiller.localcluster.LocalBroker;
+import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.fault.FaultInjector;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;

@@ -1,7 +1,7 @@
 package dev.tiller.verifier.scenario.scale;
 
-import dev.tiller.verifier.Waiting;
-import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.load.LoadRun;
 import dev.tiller.verifier.measurement.MetricNames;
 import dev.tiller.verifier.measurement.StepResult.Latency;

@@ -1,4 +1,4 @@
-package dev.tiller.verifier;
+package dev.tiller.localcluster;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;

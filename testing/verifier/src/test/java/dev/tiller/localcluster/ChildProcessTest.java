@@ -1,8 +1,7 @@
-package dev.tiller.verifier.cluster;
+package dev.tiller.localcluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.verifier.Waiting;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

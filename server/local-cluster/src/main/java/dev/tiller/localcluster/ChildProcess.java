@@ -1,7 +1,5 @@
-package dev.tiller.verifier.cluster;
+package dev.tiller.localcluster;
 
-import dev.tiller.verifier.Futures;
-import dev.tiller.verifier.Waiting;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

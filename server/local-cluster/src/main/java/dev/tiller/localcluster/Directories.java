@@ -1,4 +1,4 @@
-package dev.tiller.verifier.cluster;
+package dev.tiller.localcluster;
 
 import java.io.File;
 import java.io.IOException;

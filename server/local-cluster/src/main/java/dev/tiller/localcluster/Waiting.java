@@ -1,4 +1,4 @@
-package dev.tiller.verifier;
+package dev.tiller.localcluster;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package dev.tiller.verifier.cluster;
+package dev.tiller.localcluster;
 
 import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.TillerClient;
@@ -7,7 +7,6 @@ import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.RestoreOptions;
-import dev.tiller.verifier.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

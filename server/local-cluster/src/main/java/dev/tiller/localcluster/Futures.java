@@ -1,4 +1,4 @@
-package dev.tiller.verifier;
+package dev.tiller.localcluster;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,11 +1,10 @@
-package dev.tiller.verifier.cluster;
+package dev.tiller.localcluster;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus.Shard;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.verifier.Waiting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
