@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tiller</groupId>
+      <artifactId>tiller-settings</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tiller</groupId>
       <artifactId>tiller-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.tiller</groupId>
+      <artifactId>tiller-settings</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>

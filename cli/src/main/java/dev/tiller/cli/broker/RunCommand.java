@@ -2,11 +2,11 @@ package dev.tiller.cli.broker;
 
 import ch.qos.logback.classic.LoggerContext;
 import dev.tiller.broker.BrokerSettings;
-import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.server.BrokerServer;
 import dev.tiller.broker.warmup.LeaderWarmup;
 import dev.tiller.gateway.BrokerProbes;
 import dev.tiller.gateway.Gateway;
+import dev.tiller.settings.SettingOverrides;
 import dev.tiller.sqs.SqsApi;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;

@@ -2,13 +2,13 @@ package dev.tiller.cli.broker;
 
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
-import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.config.SettingValidator;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.broker.server.BrokerServer;
 import dev.tiller.cli.common.TypedText;
 import dev.tiller.cli.security.SecurityDirectory;
 import dev.tiller.gateway.GatewayConfiguration;
+import dev.tiller.settings.SettingOverrides;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.netty.TlsContexts;
 import io.netty.util.NetUtil;

@@ -1,11 +1,13 @@
 package dev.tiller.cli.broker;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tiller.broker.config.SettingOverrides;
-import dev.tiller.broker.config.SettingRanges;
+import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingValidator;
+import dev.tiller.settings.SettingDeclaration;
+import dev.tiller.settings.SettingOverrides;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -28,7 +30,7 @@ final class SettingsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Map<String, ?> settings =
         ranges
-            ? SettingRanges.listRanges()
+            ? listRanges()
             : SettingOverrides.listSettings(SettingValidator.parseSettings(Map.of()));
     PrintWriter output = spec.commandLine().getOut();
     if (json) {
@@ -37,5 +39,13 @@ final class SettingsCommand implements Callable<Integer> {
       settings.forEach((name, value) -> output.println(name + " = " + value));
     }
     return 0;
+  }
+
+  private static Map<String, SettingDeclaration.Range> listRanges() {
+    Map<String, SettingDeclaration.Range> rangesByName = new LinkedHashMap<>();
+    SettingDeclaration.listDeclarations(BrokerSettings.class).stream()
+        .filter(SettingDeclaration::isNumeric)
+        .forEach(declaration -> rangesByName.put(declaration.name(), declaration.getRange()));
+    return rangesByName;
   }
 }

@@ -2,7 +2,7 @@ package dev.tiller.cli.common;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import dev.tiller.protocol.Quantities;
+import dev.tiller.settings.Quantities;
 import java.util.function.LongFunction;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

@@ -1,6 +1,6 @@
 package dev.tiller.cli.common;
 
-import dev.tiller.protocol.Quantities;
+import dev.tiller.settings.Quantities;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -9,7 +9,7 @@ import dev.tiller.client.Message;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TimerChange;
-import dev.tiller.protocol.Quantities;
+import dev.tiller.settings.Quantities;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,12 +2,12 @@ package dev.tiller.junit;
 
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
-import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.broker.server.BrokerServer;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterOptions;
+import dev.tiller.settings.SettingOverrides;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

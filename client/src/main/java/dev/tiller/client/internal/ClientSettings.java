@@ -1,6 +1,8 @@
 package dev.tiller.client.internal;
 
 import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
 import java.util.List;
 
 /**
@@ -23,33 +25,59 @@ public record ClientSettings(
   public static final int DEFAULT_SEND_BUFFER_BYTES = 32 << 20;
   public static final long DEFAULT_MAX_SEND_BLOCK_MS = 60_000;
 
-  /**
-   * The values that applications cannot set.
-   *
-   * @param maxBatchBytes a send batch takes no more messages once it has this size
-   * @param maxBatchesInFlight the unresolved batches of one producer session
-   * @param maxSendWindowBytes the cost of the client's unanswered sends to one shard
-   * @param commitWindowBytes the cost of the large commits that a worker may have in flight
-   * @param targetRunMs the handler time that a run of one key's messages should take
-   * @param recallDelayMs how long a shard keeps credit after reporting a backlog
-   * @param errorRetryMs the delay before a worker repeats a refused lookup or subscription
-   * @param receiveLingerMs how long a receive waits for a reported backlog, or for slow shards once
-   *     it has a message
-   * @param minWatchBrokers the cluster size from which leader changes replace an idle worker's
-   *     pings. A smaller cluster can afford the pings, which detect a failed link sooner.
-   */
+  /** The values that applications cannot set. */
   public record Tuning(
-      int maxBatchBytes,
-      int maxBatchesInFlight,
-      int maxSendWindowBytes,
-      int commitWindowBytes,
-      int targetRunMs,
-      int recallDelayMs,
-      int errorRetryMs,
-      int receiveLingerMs,
-      int minWatchBrokers) {
-    public static final Tuning DEFAULT =
-        new Tuning(128 << 10, 64, 8 << 20, 4 << 20, 20, 20, 1000, 200, 10);
+      @Setting(
+              name = "max-batch-bytes",
+              defaultValue = "128 KiB",
+              description = "A send batch takes no more messages once it has this size.")
+          int maxBatchBytes,
+      @Setting(
+              name = "max-batches-in-flight",
+              defaultValue = "64",
+              description = "The unresolved batches of one producer session.")
+          int maxBatchesInFlight,
+      @Setting(
+              name = "max-send-window-bytes",
+              defaultValue = "8 MiB",
+              description = "The cost of the client's unanswered sends to one shard.")
+          int maxSendWindowBytes,
+      @Setting(
+              name = "commit-window-bytes",
+              defaultValue = "4 MiB",
+              description = "The cost of the large commits that a worker may have in flight.")
+          int commitWindowBytes,
+      @Setting(
+              name = "target-run-ms",
+              defaultValue = "20 ms",
+              description = "The handler time that a run of one key's messages should take.")
+          int targetRunMs,
+      @Setting(
+              name = "recall-delay-ms",
+              defaultValue = "20 ms",
+              description = "How long a shard keeps credit after reporting a backlog.")
+          int recallDelayMs,
+      @Setting(
+              name = "error-retry-ms",
+              defaultValue = "1 s",
+              description = "The delay before a worker repeats a refused lookup or subscription.")
+          int errorRetryMs,
+      @Setting(
+              name = "receive-linger-ms",
+              defaultValue = "200 ms",
+              description =
+                  "How long a receive waits for a reported backlog, or for slow shards once"
+                      + " it has a message.")
+          int receiveLingerMs,
+      @Setting(
+              name = "min-watch-brokers",
+              defaultValue = "10",
+              description =
+                  "The cluster size from which leader changes replace an idle worker's "
+                      + "pings. A smaller cluster can afford the pings, which detect a failed "
+                      + "link sooner.")
+          int minWatchBrokers) {
+    public static final Tuning DEFAULT = SettingDefaults.createDefaults(Tuning.class);
   }
 
   /** Returns a copy with another token. */

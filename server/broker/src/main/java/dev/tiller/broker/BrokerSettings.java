@@ -4,54 +4,93 @@ import dev.tiller.controller.ControlSettings;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.replication.ReplicationSettings;
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
+import dev.tiller.settings.SettingGroup;
 import dev.tiller.storage.checkpoint.RocksDbSettings;
 import dev.tiller.storage.wal.WalSettings;
+import java.util.Map;
 
-/**
- * Every size and interval of a broker.
- *
- * @param loopCount the number of event loops that own shards and connections
- * @param readThreadCount the number of concurrent disk reads
- * @param maxPendingSendBytes the size of all sends that are not yet in a log at which further ones
- *     are refused
- * @param maxPendingCommitBytes the same for commits with outputs or state
- * @param queueMemoryBytes the heap for the keys, leases, states and sessions of the shards led here
- * @param minGridBrokers the cluster size from which small transfers take two hops, which saves most
- *     of their packets but sends their bodies twice (journal/transfer-grid.md)
- * @param bufferedWal writes the log through the page cache on every file system. It is off because
- *     direct I/O flushes faster (journal/write-ahead-log.md). Turn it on to test power loss with a
- *     tool that discards only cached writes.
- */
+/** Every size and interval of a broker. */
 public record BrokerSettings(
-    int loopCount,
-    int readThreadCount,
-    long maxPendingSendBytes,
-    long maxPendingCommitBytes,
-    long queueMemoryBytes,
-    int minGridBrokers,
-    boolean bufferedWal,
-    QueueServiceSettings queue,
-    ControlSettings control,
-    ReplicationSettings replication,
-    RouterSettings router,
-    WalSettings wal,
-    RocksDbSettings store) {
+    @Setting(
+            name = "loop-count",
+            defaultValue = "One per core; at most 16, and beyond 4 one per 256 MiB of heap",
+            isComputed = true,
+            max = "256",
+            isPublic = true,
+            description =
+                "Event loops. Lower it if the broker shares its cores with other " + "processes.")
+        int loopCount,
+    @Setting(
+            name = "read-thread-count",
+            defaultValue = "8",
+            max = "256",
+            description = "Concurrent disk reads.")
+        int readThreadCount,
+    @Setting(
+            name = "max-pending-send-bytes",
+            defaultValue = "128 MiB",
+            description =
+                "The size of all sends that are not yet in a log at which further ones "
+                    + "are refused.")
+        long maxPendingSendBytes,
+    @Setting(
+            name = "max-pending-commit-bytes",
+            defaultValue = "A sixteenth of the heap",
+            isComputed = true,
+            description =
+                "The size of all commits with outputs or state that are not yet in a log "
+                    + "at which further ones are refused.")
+        long maxPendingCommitBytes,
+    @Setting(
+            name = "queue-memory-bytes",
+            defaultValue = "45% of the heap",
+            isComputed = true,
+            min = "1 MiB",
+            isPublic = true,
+            description =
+                "Holds keys, leases, states and sessions. Prefer a larger heap to raising" + " it.")
+        long queueMemoryBytes,
+    @Setting(
+            name = "min-grid-brokers",
+            defaultValue = "100",
+            isPublic = true,
+            description =
+                "The cluster size from which small transfers [take two "
+                    + "hops](internals/architecture.md#saving-packets). Raise it if bytes "
+                    + "between zones cost more than packets.")
+        int minGridBrokers,
+    // Off because direct I/O flushes faster (journal/write-ahead-log.md).
+    @Setting(
+            name = "buffered-wal",
+            defaultValue = "false",
+            isPublic = true,
+            description =
+                "Writes the log through the page cache, which is slower. For testing "
+                    + "power loss with a tool that discards only cached writes.")
+        boolean bufferedWal,
+    @SettingGroup("queue") QueueServiceSettings queue,
+    @SettingGroup("control") ControlSettings control,
+    @SettingGroup("replication") ReplicationSettings replication,
+    @SettingGroup("router") RouterSettings router,
+    @SettingGroup("wal") WalSettings wal,
+    @SettingGroup("store") RocksDbSettings store) {
   /** Sized for 4 cores and at least 1 GiB of heap. */
   public static final BrokerSettings DEFAULT =
-      new BrokerSettings(
-          4,
-          8,
-          128L << 20,
-          Runtime.getRuntime().maxMemory() / 16,
-          HeapBudgets.getDefaultQueueBytes(Runtime.getRuntime().maxMemory()),
-          100,
-          false,
-          QueueServiceSettings.DEFAULT,
-          ControlSettings.DEFAULT,
-          ReplicationSettings.DEFAULTS,
-          RouterSettings.DEFAULT,
-          WalSettings.DEFAULTS,
-          RocksDbSettings.DEFAULTS);
+      SettingDefaults.createDefaults(
+          BrokerSettings.class,
+          Map.of(
+              "loop-count",
+              4,
+              "max-pending-commit-bytes",
+              Runtime.getRuntime().maxMemory() / 16,
+              "queue-memory-bytes",
+              HeapBudgets.getDefaultQueueBytes(Runtime.getRuntime().maxMemory()),
+              "control",
+              ControlSettings.DEFAULT,
+              "replication",
+              ReplicationSettings.DEFAULTS));
 
   private static final int MAX_THREAD_COUNT = 256;
 

@@ -1,34 +1,79 @@
 package dev.tiller.controller;
 
-/**
- * Parameters of placement, repair, splitting and balancing.
- *
- * @param shardsPerBroker the initial shards of each broker, and the fewest busy ones that it should
- *     lead
- * @param repairDelayMs a broker that is down this long has its replicas replaced
- * @param loadWindowMs how long an imbalance must last; the time constants of load averages are
- *     multiples of it
- * @param minSplitOperationsPerS a shard with less load is never split by load
- * @param maxShardBytes a larger shard is split
- * @param expectedSendsPerShard the least expected rate for which a shard is created in advance
- * @param maxMovesPerBroker the most replicas that one broker sends or receives at a time
- * @param maxPeerCount balancing moves no replica to a broker that would have more replication peers
- * @param mergeDelayMs a shard that is empty for this long is merged; also the interval of that
- *     check
- */
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
+
+/** Parameters of placement, repair, splitting and balancing. */
 public record PlannerSettings(
-    int shardsPerBroker,
-    int repairDelayMs,
-    int loadWindowMs,
-    int minSplitOperationsPerS,
-    long maxShardBytes,
-    int expectedSendsPerShard,
-    int maxMovesPerBroker,
-    int maxPeerCount,
-    int mergeDelayMs) {
+    @Setting(
+            name = "shards-per-broker",
+            defaultValue = "3",
+            max = "" + PlannerSettings.MAX_SHARDS_PER_BROKER,
+            isPublic = true,
+            description =
+                "Initial shards per broker. Load is divided into at least as many, and "
+                    + "into [one or two per event "
+                    + "loop](internals/placement.md#before-the-traffic).")
+        int shardsPerBroker,
+    @Setting(
+            name = "repair-delay-ms",
+            defaultValue = "30 s",
+            min = "0",
+            isPublic = true,
+            description =
+                "A broker that is down this long has its replicas replaced. Raise it if a"
+                    + " reboot takes longer.")
+        int repairDelayMs,
+    @Setting(
+            name = "load-window-ms",
+            defaultValue = "2 s",
+            min = "100 ms",
+            max = "10 m",
+            description =
+                "How long an imbalance must last. The time constants of load averages are"
+                    + " multiples of it.")
+        int loadWindowMs,
+    @Setting(
+            name = "min-split-operations-per-s",
+            defaultValue = "500",
+            description = "A shard with less load is never split by load.")
+        int minSplitOperationsPerS,
+    @Setting(
+            name = "max-shard-bytes",
+            defaultValue = "4 GiB",
+            min = "1 MiB",
+            isPublic = true,
+            description = "The size at which a shard splits.")
+        long maxShardBytes,
+    @Setting(
+            name = "expected-sends-per-shard",
+            defaultValue = "1000",
+            description = "The least expected rate for which a shard is created in advance.")
+        int expectedSendsPerShard,
+    @Setting(
+            name = "max-moves-per-broker",
+            defaultValue = "2",
+            isPublic = true,
+            description = "Replicas that a broker sends or receives at a time.")
+        int maxMovesPerBroker,
+    @Setting(
+            name = "max-peer-count",
+            defaultValue = "12",
+            isPublic = true,
+            description =
+                "Balancing moves no replica to a broker that would then have more "
+                    + "replication peers.")
+        int maxPeerCount,
+    @Setting(
+            name = "merge-delay-ms",
+            defaultValue = "30 s",
+            min = "100 ms",
+            isPublic = true,
+            description = "How long a shard is empty before it merges.")
+        int mergeDelayMs) {
   /** The production settings. */
   public static final PlannerSettings DEFAULT =
-      new PlannerSettings(3, 30_000, 2000, 500, 4L << 30, 1000, 2, 12, 30_000);
+      SettingDefaults.createDefaults(PlannerSettings.class);
 
   /** No shard is split once the cluster has this many. */
   public static final int MAX_SHARD_COUNT = 65_536;

@@ -1,27 +1,55 @@
 package dev.tiller.raft;
 
-/**
- * Timeouts and size limits of a {@link RaftNode}. A leader sends heartbeats on every tick.
- *
- * @param electionTicks minimum election timeout; each timeout is drawn from 1 to 1.5 times this
- * @param demotionTicks silence of one of three voters after which the leader demotes it
- * @param maxAppendBytes size at which an append request takes no further entry, and the base size
- *     of a WAL read
- * @param maxInflightBytes unacknowledged bytes per follower at which the leader stops sending,
- *     unless the follower is catching up
- * @param maxCachedBytes bytes of entries in memory above which flushed entries are evicted
- */
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
+
+/** Timeouts and size limits of a {@link RaftNode}. A leader sends heartbeats on every tick. */
 public record RaftSettings(
-    int electionTicks,
-    int demotionTicks,
-    int maxAppendBytes,
-    long maxInflightBytes,
-    long maxCachedBytes) {
+    @Setting(
+            name = "election-ticks",
+            defaultValue = "10",
+            min = "" + RaftSettings.MIN_ELECTION_TICKS,
+            max = "1000",
+            description =
+                "The minimum election timeout. Each timeout is drawn from 1 to 1.5 times "
+                    + "this.")
+        int electionTicks,
+    @Setting(
+            name = "demotion-ticks",
+            defaultValue = "60",
+            min = "" + RaftSettings.MIN_ELECTION_TICKS,
+            max = "1000000",
+            isPublic = true,
+            description =
+                "The ticks after which a silent replica is "
+                    + "[demoted](guarantees.md#faults). Each shard's leader applies its own "
+                    + "value.")
+        int demotionTicks,
+    @Setting(
+            name = "max-append-bytes",
+            defaultValue = "1 MiB",
+            max = Setting.MAX_BATCH_SIZE,
+            description =
+                "The size at which an append request takes no further entry, and the base"
+                    + " size of a WAL read.")
+        int maxAppendBytes,
+    @Setting(
+            name = "max-inflight-bytes",
+            defaultValue = "12 MiB",
+            description =
+                "Unacknowledged bytes per follower at which the leader stops sending, "
+                    + "unless the follower is catching up.")
+        long maxInflightBytes,
+    @Setting(
+            name = "max-cached-bytes",
+            defaultValue = "4 MiB",
+            description = "Bytes of entries in memory above which flushed entries are evicted.")
+        long maxCachedBytes) {
   /** Leaves room for the election's tie-break interval and for one late heartbeat. */
   public static final int MIN_ELECTION_TICKS = 4;
 
   /** Production values, for a tick of 100 ms. */
-  public static final RaftSettings DEFAULTS = new RaftSettings(10, 60, 1 << 20, 8 << 20, 16 << 20);
+  public static final RaftSettings DEFAULTS = SettingDefaults.createDefaults(RaftSettings.class);
 
   private static final long MIN_CATCH_UP_WINDOW_BYTES = 1 << 20;
 

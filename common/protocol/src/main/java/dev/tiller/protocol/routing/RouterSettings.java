@@ -1,26 +1,45 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.FrameSpacing;
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
+import dev.tiller.settings.SettingGroup;
 
-/**
- * Timing of connections and retries.
- *
- * @param pingIntervalMs a connection with unanswered requests that is silent this long is pinged
- * @param silenceTimeoutMs such a connection is closed after this much silence
- * @param connectTimeoutMs a second attempt starts if connecting, including TLS and authentication,
- *     takes this long
- * @param maxRetryDelayMs the cap on the delay between two attempts of a request
- * @param frameSpacing how long small frames of requests, and a broker's responses, may wait
- */
+/** Timing of connections and retries. */
 public record RouterSettings(
-    int pingIntervalMs,
-    int silenceTimeoutMs,
-    int connectTimeoutMs,
-    int maxRetryDelayMs,
-    FrameSpacing frameSpacing) {
+    @Setting(
+            name = "ping-interval-ms",
+            defaultValue = "300 ms",
+            min = "10 ms",
+            max = "1 m",
+            description =
+                "A connection with unanswered requests that is silent this long is " + "pinged.")
+        int pingIntervalMs,
+    @Setting(
+            name = "silence-timeout-ms",
+            defaultValue = "1200 ms",
+            min = "100 ms",
+            max = "10 m",
+            description =
+                "A connection with unanswered requests that is silent this long is " + "closed.")
+        int silenceTimeoutMs,
+    @Setting(
+            name = "connect-timeout-ms",
+            defaultValue = "5 s",
+            min = "100 ms",
+            max = "10 m",
+            description =
+                "A second attempt starts if connecting, including TLS and authentication,"
+                    + " takes this long.")
+        int connectTimeoutMs,
+    @Setting(
+            name = "max-retry-delay-ms",
+            defaultValue = "100 ms",
+            description = "The longest delay between two attempts of a request.")
+        int maxRetryDelayMs,
+    @SettingGroup("frame-spacing") FrameSpacing frameSpacing) {
   /** Detects a silent broker in about the time that its shards need to elect new leaders. */
-  public static final RouterSettings DEFAULT =
-      new RouterSettings(300, 1200, 5000, 100, FrameSpacing.DEFAULT);
+  public static final RouterSettings DEFAULT = SettingDefaults.createDefaults(RouterSettings.class);
 
   /** Returns the delay before the next attempt after {@code failureCount} failures, from 1. */
   public long getRetryDelayMs(int failureCount) {

@@ -1,16 +1,17 @@
 package dev.tiller.broker.config;
 
-import com.google.common.primitives.Doubles;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.HeapBudgets;
+import dev.tiller.settings.SettingDeclaration;
+import dev.tiller.settings.SettingOverrides;
 import dev.tiller.storage.file.LocalFileSystem;
 import dev.tiller.transport.ClientLimits;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * Checks an operator's settings against their {@link SettingRanges} and against each other. The
- * settings records check the relations that must also hold in the simulator.
+ * Checks an operator's settings against their declared ranges and against each other. The settings
+ * records check the relations that must also hold in the simulator.
  */
 public final class SettingValidator {
   private static final String QUEUE_MEMORY = "queue-memory-bytes";
@@ -28,9 +29,12 @@ public final class SettingValidator {
    * @throws IllegalArgumentException if a name is unknown or a value is invalid
    */
   public static BrokerSettings parseSettings(Map<String, String> overrides) {
-    SettingRanges.listRanges()
-        .forEach(
-            (name, range) -> checkRange(name, overrides.getOrDefault(name, "").strip(), range));
+    for (SettingDeclaration declaration :
+        SettingDeclaration.listDeclarations(BrokerSettings.class)) {
+      if (overrides.containsKey(declaration.name())) {
+        declaration.checkRange(overrides.get(declaration.name()).strip());
+      }
+    }
     BrokerSettings settings =
         SettingOverrides.applyOverrides(
             BrokerSettings.class,
@@ -38,14 +42,6 @@ public final class SettingValidator {
             MachineDefaults.forThisProcess().addDefaults(overrides));
     new SettingValidator(settings).checkRelations();
     return settings;
-  }
-
-  private static void checkRange(String name, String text, SettingRanges.Range range) {
-    Double value = Doubles.tryParse(SettingOverrides.expandUnits(name, text));
-    if (value != null && !(value >= (double) range.min() && value <= (double) range.max())) {
-      throw new IllegalArgumentException(
-          "setting %s is %s but must be from %s".formatted(name, text, range));
-    }
   }
 
   private void checkRelations() {

@@ -18,7 +18,7 @@ import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.TimerChange;
 import dev.tiller.protocol.Limits;
-import dev.tiller.protocol.Quantities;
+import dev.tiller.settings.Quantities;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

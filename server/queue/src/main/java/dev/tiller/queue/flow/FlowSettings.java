@@ -1,14 +1,28 @@
 package dev.tiller.queue.flow;
 
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
+
 /**
  * The sizes of flow control, in the unit of {@link dev.tiller.protocol.WorkCost}. See
  * docs/internals/flow-control.md.
- *
- * @param roundBytes the work that one iteration of a loop admits
- * @param minBytesPerS the rate of one flow at a pressure of 1
  */
-public record FlowSettings(long roundBytes, long minBytesPerS) {
-  public static final FlowSettings DEFAULT = new FlowSettings(512 << 10, 256 << 10);
+public record FlowSettings(
+    @Setting(
+            name = "round-bytes",
+            defaultValue = "512 KiB",
+            max = "1 GiB",
+            isPublic = true,
+            description =
+                "The smallest [round](internals/flow-control.md#sharing-a-loop) of a "
+                    + "saturated loop. More favors throughput over the latency of quiet queues.")
+        long roundBytes,
+    @Setting(
+            name = "min-bytes-per-s",
+            defaultValue = "256 KiB",
+            description = "The rate of one flow at a pressure of 1.")
+        long minBytesPerS) {
+  public static final FlowSettings DEFAULT = SettingDefaults.createDefaults(FlowSettings.class);
 
   private static final int BURSTS_PER_ROUND = 4;
   private static final int MAX_DEBT_ROUNDS = 64;

@@ -1,24 +1,54 @@
 package dev.tiller.storage.checkpoint;
 
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
+
 /**
  * Resource limits of a {@link RocksDbCheckpointStore}. Its native memory is at most {@code
  * cacheBytes} plus three memtables and a copy of their batches, plus a few MiB for each background
  * job.
- *
- * @param cacheBytes the capacity of the cache of data, index and filter blocks
- * @param memtableBytes the size at which a memtable is flushed
- * @param minBlobBytes the size from which values are stored in blob files, outside compaction
- * @param backgroundJobCount the number of concurrent flushes and compactions
- * @param maxWriteBytesPerS the limit on their write rate
  */
 public record RocksDbSettings(
-    long cacheBytes,
-    long memtableBytes,
-    int minBlobBytes,
-    int backgroundJobCount,
-    long maxWriteBytesPerS) {
+    @Setting(
+            name = "cache-bytes",
+            defaultValue = "128 MiB",
+            min = "1 MiB",
+            isPublic = true,
+            description =
+                "The cache outside the heap. Raise it if state or backlog is often read "
+                    + "from disk.")
+        long cacheBytes,
+    @Setting(
+            name = "memtable-bytes",
+            defaultValue = "64 MiB",
+            min = "1 MiB",
+            description = "The size at which a memtable is flushed.")
+        long memtableBytes,
+    @Setting(
+            name = "min-blob-bytes",
+            defaultValue = "1 KiB",
+            min = "1",
+            description =
+                "The size from which values are stored in blob files, outside compaction.")
+        int minBlobBytes,
+    @Setting(
+            name = "background-job-count",
+            defaultValue = "4",
+            max = "256",
+            description = "Concurrent flushes and compactions.")
+        int backgroundJobCount,
+    @Setting(
+            name = "max-write-bytes-per-s",
+            defaultValue = "384 MiB",
+            min = "1 MiB",
+            max = "64 GiB",
+            isPublic = true,
+            description =
+                "Limits checkpoints and compactions, so that they do not delay the log. "
+                    + "The default suits a disk of 1 GB/s.")
+        long maxWriteBytesPerS) {
   public static final RocksDbSettings DEFAULTS =
-      new RocksDbSettings(128L << 20, 64L << 20, 1024, 4, 384L << 20);
+      SettingDefaults.createDefaults(RocksDbSettings.class);
 
   private static final int MIN_MEMTABLES_PER_VOLUME = 512;
 

@@ -1,34 +1,60 @@
 package dev.tiller.storage.wal;
 
 import com.google.common.primitives.Longs;
+import dev.tiller.settings.Setting;
+import dev.tiller.settings.SettingDefaults;
 
-/**
- * Sizes of a write-ahead log. {@code sectorBytes} and {@code blockBytes} are fixed at creation.
- *
- * @param sectorBytes the unit that the disk writes atomically; a power of two, at least 32
- * @param blockBytes the alignment of every read and write; a multiple of {@code sectorBytes}
- * @param bufferBytes the size of one I/O buffer, and so of the largest single write
- * @param minSegmentBytes the size of the first segment; later segments double the log's capacity
- * @param maxSegmentBytes the size at which segments stop growing
- * @param maxSpareBytes the unwritten capacity above which released segments are deleted
- * @param maxPendingBytes the unflushed bytes at which the log signals back-pressure
- */
+/** Sizes of a write-ahead log. {@code sectorBytes} and {@code blockBytes} are fixed at creation. */
 public record WalSettings(
-    int sectorBytes,
-    int blockBytes,
-    int bufferBytes,
-    int minSegmentBytes,
-    int maxSegmentBytes,
-    long maxSpareBytes,
-    long maxPendingBytes) {
+    @Setting(
+            name = "sector-bytes",
+            defaultValue = "512 B",
+            min = "32",
+            max = "64 MiB",
+            description = "The unit that the disk writes atomically: a power of two.")
+        int sectorBytes,
+    @Setting(
+            name = "block-bytes",
+            defaultValue = "4 KiB",
+            min = "32",
+            max = "64 MiB",
+            description = "The alignment of every read and write: a multiple of `sector-bytes`.")
+        int blockBytes,
+    @Setting(
+            name = "buffer-bytes",
+            defaultValue = "1 MiB",
+            min = "32",
+            max = "64 MiB",
+            description = "The size of one I/O buffer, and so of the largest single write.")
+        int bufferBytes,
+    @Setting(
+            name = "min-segment-bytes",
+            defaultValue = "2 MiB",
+            description =
+                "The size of the first segment. Later segments double the log's capacity.")
+        int minSegmentBytes,
+    @Setting(
+            name = "max-segment-bytes",
+            defaultValue = "64 MiB",
+            description = "The size at which segments stop growing.")
+        int maxSegmentBytes,
+    @Setting(
+            name = "max-spare-bytes",
+            defaultValue = "1280 MiB",
+            description =
+                "The unwritten capacity above which released segments are deleted. It "
+                    + "exceeds what one checkpoint releases, so that every segment is reused.")
+        long maxSpareBytes,
+    @Setting(
+            name = "max-pending-bytes",
+            defaultValue = "32 MiB",
+            description = "The unflushed bytes at which the log signals back-pressure.")
+        long maxPendingBytes) {
   private static final int MIN_SECTOR_BYTES = 32;
-  private static final int MIB = 1 << 20;
   private static final int MIN_SEGMENTS_PER_VOLUME = 128;
   private static final int SPARE_CAPACITY_DIVISOR = 6;
 
-  /** The spare capacity exceeds what one checkpoint releases, so that every segment is reused. */
-  public static final WalSettings DEFAULTS =
-      new WalSettings(512, 4096, MIB, 2 * MIB, 64 * MIB, 1280L * MIB, 32L * MIB);
+  public static final WalSettings DEFAULTS = SettingDefaults.createDefaults(WalSettings.class);
 
   public WalSettings {
     if (sectorBytes < MIN_SECTOR_BYTES || Integer.bitCount(sectorBytes) != 1) {

@@ -1,7 +1,7 @@
 package dev.tiller.simulator.cluster;
 
 import dev.tiller.broker.BrokerSettings;
-import dev.tiller.broker.config.SettingOverrides;
+import dev.tiller.settings.SettingOverrides;
 import dev.tiller.simulator.disk.SimulatedDisk;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.util.HashMap;

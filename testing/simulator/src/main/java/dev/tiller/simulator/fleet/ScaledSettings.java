@@ -1,8 +1,8 @@
 package dev.tiller.simulator.fleet;
 
 import dev.tiller.broker.BrokerSettings;
-import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.client.internal.ClientSettings;
+import dev.tiller.settings.SettingOverrides;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;

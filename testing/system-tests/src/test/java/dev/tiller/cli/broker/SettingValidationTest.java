@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.broker.BrokerSettings;
-import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.config.SettingValidator;
+import dev.tiller.settings.SettingOverrides;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

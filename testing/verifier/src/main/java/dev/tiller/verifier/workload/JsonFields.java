@@ -3,7 +3,7 @@ package dev.tiller.verifier.workload;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.LongNode;
-import dev.tiller.protocol.Quantities;
+import dev.tiller.settings.Quantities;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tiller.protocol;
+package dev.tiller.settings;
 
 import java.math.BigDecimal;
 import java.util.Locale;
