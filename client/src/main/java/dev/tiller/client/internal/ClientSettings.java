@@ -76,7 +76,15 @@ public record ClientSettings(
                   "The cluster size from which leader changes replace an idle worker's "
                       + "pings. A smaller cluster can afford the pings, which detect a failed "
                       + "link sooner.")
-          int minWatchBrokers) {
+          int minWatchBrokers,
+      @Setting(
+              name = "max-output-lookups",
+              defaultValue = "256",
+              min = "0",
+              description =
+                  "How many queue IDs a client caches before its commits name the other "
+                      + "queues, which costs their bytes instead of a lookup.")
+          int maxOutputLookups) {
     public static final Tuning DEFAULT = SettingDefaults.createDefaults(Tuning.class);
   }
 

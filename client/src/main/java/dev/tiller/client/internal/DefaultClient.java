@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires the parts of a client together. It is deterministic given its environment. */
 public final class DefaultClient extends ClosingResource implements TillerClient {
-  /** The mean time between routing refreshes, in connect timeouts: 30 s by default. */
+  /** The mean time between checks for new brokers, in connect timeouts: 30 s by default. */
   private static final int REFRESH_INTERVAL_FACTOR = 6;
 
   private static final int FIXED_HEAP_BYTES = 16 << 10;
@@ -55,7 +55,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     lowLevelClient = new DefaultLowLevelClient(context);
     idempotentSender = new IdempotentSender(context, sendBuffer, lowLevelClient.getAdmission());
     adminClient = new DefaultAdminClient(context);
-    context.getLoop().execute(this::refreshRouting);
+    context.getLoop().execute(this::refreshBrokers);
   }
 
   public ClientContext getContext() {
@@ -167,14 +167,14 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     context.getQueues().disableCache();
   }
 
-  private void refreshRouting() {
+  private void refreshBrokers() {
     if (!closing) {
-      context.getRouter().refreshRouting();
+      context.getRouter().refreshBrokers();
       long meanMs =
           (long) REFRESH_INTERVAL_FACTOR * context.getSettings().router().connectTimeoutMs();
       context
           .getLoop()
-          .schedule(meanMs / 2 + context.getRandom().nextLong(meanMs), this::refreshRouting);
+          .schedule(meanMs / 2 + context.getRandom().nextLong(meanMs), this::refreshBrokers);
     }
   }
 

@@ -109,6 +109,17 @@ public final class QueueDirectory {
     return lookup != null ? lookup : refreshName(name);
   }
 
+  /** Returns the cached ID, or {@link RouteKeys#MISSING_QUEUE_ID}. */
+  public int findCachedId(String name) {
+    Lookup lookup = resolvedLookups.get(name);
+    return lookup == null ? RouteKeys.MISSING_QUEUE_ID : lookup.queueId;
+  }
+
+  /** Returns the number of cached IDs. */
+  public int getCachedCount() {
+    return resolvedLookups.size();
+  }
+
   /** Asks a broker, or joins a request that is in flight. */
   public Lookup refreshName(String name) {
     Lookup pendingLookup = pendingLookups.get(name);

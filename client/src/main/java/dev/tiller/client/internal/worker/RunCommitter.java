@@ -6,10 +6,8 @@ import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.internal.QueueDirectory;
-import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.protocol.Limits;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.LeaseView;
@@ -18,7 +16,6 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -134,26 +131,20 @@ final class RunCommitter {
   }
 
   private void startCommit(int endIndex) {
-    List<MessageView> outputs = new ArrayList<>(1);
     boolean stateChanged = false;
-    QueueDirectory.Lookup unresolved = null;
     long outputBytes = 0;
     for (int index = committedCount; index < endIndex; index++) {
       StagedTransaction transaction = execution.getTransaction(index);
       stateChanged |= transaction.isStateChanged();
       outputBytes += transaction.getOutputBytes();
-      if (!transaction.getTimers().isEmpty()) {
-        outputs.addAll(transaction.getTimers());
-      }
-      for (StagedMessage output : transaction.getOutputs()) {
-        QueueDirectory.Lookup lookup = context.getQueues().resolveName(output.queue());
-        if (lookup.getQueueId() != RouteKeys.MISSING_QUEUE_ID) {
-          outputs.add(output.toOutgoingMessage(lookup.getQueueId(), context.getRandom()));
-        } else if (unresolved == null) {
-          unresolved = lookup;
-        }
-      }
     }
+    CommitOutputs commitOutputs =
+        new CommitOutputs(context, outputBytes, /* requiresIds= */ verifiedEndIndex >= endIndex);
+    for (int index = committedCount; index < endIndex; index++) {
+      commitOutputs.addTransaction(execution.getTransaction(index));
+    }
+    List<MessageView> outputs = commitOutputs.getMessages();
+    QueueDirectory.Lookup unresolved = commitOutputs.getUnresolvedLookup();
     if (unresolved != null) {
       startLookup();
       unresolved.whenFinished(
@@ -181,7 +172,7 @@ final class RunCommitter {
     long startMs = context.getWaits().startWait();
     window.submitCommit(
         WorkCost.computeCost(outputs.size(), outputBytes + commit.getStateBytes()),
-        onResult -> sendCommit(commit, startMs, onResult));
+        onResult -> sendCommit(commitOutputs.attachQueueNames(commit), startMs, onResult));
   }
 
   private void confirmFeatureLevel(int level, int endIndex) {

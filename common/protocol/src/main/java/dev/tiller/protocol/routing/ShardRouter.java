@@ -1,6 +1,7 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
@@ -42,6 +43,11 @@ public final class ShardRouter {
 
   private @Nullable ClientWatches watches;
   private int relayIndex;
+  private int featureLevel = FeatureLevel.V3;
+
+  /** That of the last complete view. */
+  private long brokerDigest;
+
   private long nextRefreshMs = Long.MIN_VALUE;
   private long nextFailoverRefreshMs = Long.MIN_VALUE;
   private @Nullable Failure refreshFailure;
@@ -122,6 +128,10 @@ public final class ShardRouter {
 
   /** Merges a view of the cluster into the table. */
   public void applyRouting(Routing routing) {
+    featureLevel = Math.max(featureLevel, routing.getFeatureLevel());
+    if (!routing.getPartial()) {
+      brokerDigest = routing.getBrokerDigest();
+    }
     if (table.merge(routing)) {
       List.copyOf(rangeListeners).forEach(Runnable::run);
     }
@@ -136,6 +146,23 @@ public final class ShardRouter {
       refreshRoutingFrom(
           brokers.chooseForRefresh(), GetRouting.newBuilder().addAllRanges(table.listGaps()));
     }
+  }
+
+  /**
+   * Asks the next broker for the table's gaps, or else for everything if the cluster's brokers have
+   * changed. Other changes reach the router through refusals, as long as it knows a running broker.
+   */
+  public void refreshBrokers() {
+    if (isRefreshDue()) {
+      refreshRoutingFrom(
+          brokers.chooseForRefresh(),
+          GetRouting.newBuilder().addAllRanges(table.listGaps()).setBrokerDigest(brokerDigest));
+    }
+  }
+
+  /** Returns the highest {@link FeatureLevel} of any view. */
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   /** Returns why a shard is missing from the table, such as a refused token. */

@@ -138,6 +138,10 @@ final class ConnectionCall implements Call {
     }
   }
 
+  void replaceBody(RequestBody newBody) {
+    body = newBody;
+  }
+
   RequestConnection getConnection() {
     return connection;
   }

@@ -6,12 +6,14 @@ import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.broker.security.BuiltInPrincipal;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.Responses;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.ForwardedRequest;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Catalog;
@@ -35,6 +37,7 @@ public final class RequestDispatcher {
   private final List<RevocationMonitor> revocationMonitorsByLoop;
   private final BrokerLoop controlLoop;
   private final ReplicaHost host;
+  private final Catalog catalog;
   private final Consumer<Call> brokerCallHandler;
   private final RequestForwarder forwarder;
   private final ByteBudget sendBudget;
@@ -64,6 +67,7 @@ public final class RequestDispatcher {
     eventLoops =
         Stream.concat(shardLoops.stream(), Stream.of(controlEventLoop)).distinct().toList();
     this.host = host;
+    this.catalog = catalog;
     this.forwarder = forwarder;
     this.brokerCallHandler = brokerCallHandler;
     loops =
@@ -121,6 +125,9 @@ public final class RequestDispatcher {
       forwarder.forwardCall(call, forwarded);
       return;
     }
+    if (call.getBody() instanceof CommitView commit && commit.hasQueueNames()) {
+      call.replaceBody(commit.resolveQueueNames(name -> findQueueId(name, call.getPrincipal())));
+    }
     if (!(call.getBody() instanceof ProtobufRequest protobuf)) {
       dispatchShardCall(call);
       return;
@@ -133,6 +140,15 @@ public final class RequestDispatcher {
           call.moveToLoop(controlLoop, () -> brokerCallHandler.accept(call));
       default -> dispatchShardCall(call);
     }
+  }
+
+  /**
+   * A shard refuses a new commit with the missing ID, and the worker then looks the name up at the
+   * controller. A caller without a right on the queue must not learn whether it exists.
+   */
+  private int findQueueId(String name, Principal principal) {
+    QueueDescriptor queue = principal.canSeeQueue(name) ? catalog.findQueueByName(name) : null;
+    return queue == null ? RouteKeys.MISSING_QUEUE_ID : queue.getQueueId();
   }
 
   private void dispatchShardCall(ConnectionCall call) {

@@ -91,11 +91,10 @@ final class AgentRequestHandler {
       throw context.createNoClusterRefusal();
     }
     GetRouting request = call.getRequest().getGetRouting();
-    localView.pollReplicas(
-        reports ->
+    localView.pollRouting(
+        routing ->
             call.respond(
-                Response.newBuilder()
-                    .setRouting(PartialRouting.selectShards(localView.getRouting(), request))));
+                Response.newBuilder().setRouting(PartialRouting.selectShards(routing, request))));
   }
 
   private void lookUpQueue(Call call, LookupQueue request) {

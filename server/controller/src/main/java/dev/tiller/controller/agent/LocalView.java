@@ -1,11 +1,14 @@
 package dev.tiller.controller.agent;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.wire.BrokerRoute;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.protocol.wire.ShardRoute;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -19,6 +22,8 @@ import java.util.stream.Collectors;
  */
 final class LocalView {
   private final AgentContext context;
+  private final List<Consumer<Routing>> routingWaiters = new ArrayList<>();
+  private boolean isPollingRouting;
   private List<ReplicaReport> reports = List.of();
   private List<ShardRoute> fresherRoutes = List.of();
   private volatile Routing routing = Routing.getDefaultInstance();
@@ -46,6 +51,31 @@ final class LocalView {
             publishRouting();
           }
           action.accept(reports);
+        });
+  }
+
+  /**
+   * Passes {@code action} a routing that has the replicas' status from after this call. The callers
+   * that arrive during one poll share the next.
+   */
+  void pollRouting(Consumer<Routing> action) {
+    routingWaiters.add(action);
+    if (!isPollingRouting) {
+      startRoutingPoll();
+    }
+  }
+
+  private void startRoutingPoll() {
+    List<Consumer<Routing>> actions = List.copyOf(routingWaiters);
+    routingWaiters.clear();
+    isPollingRouting = true;
+    pollReplicas(
+        unused -> {
+          actions.forEach(action -> action.accept(routing));
+          isPollingRouting = false;
+          if (!routingWaiters.isEmpty()) {
+            startRoutingPoll();
+          }
         });
   }
 
@@ -81,12 +111,15 @@ final class LocalView {
     context.environment().replicas().setFeatureLevel(context.metadata().getFeatureLevel());
     Routing.Builder builder =
         Routing.newBuilder().setFeatureLevel(context.metadata().getFeatureLevel());
+    Hasher digest = Hashing.farmHashFingerprint64().newHasher();
     for (BrokerRecord broker : context.metadata().getBrokers()) {
+      digest.putInt(broker.getBrokerId()).putUnencodedChars(broker.getAddress());
       builder.addBrokers(
           BrokerRoute.newBuilder()
               .setBrokerId(broker.getBrokerId())
               .setAddress(broker.getAddress()));
     }
+    builder.setBrokerDigest(digest.hash().asLong());
     context.metadata().getShards().forEach(shard -> builder.addShards(shard.getRoute()));
     fresherRoutes = selectFresherRoutes();
     routing = builder.addAllShards(fresherRoutes).build();

@@ -298,8 +298,7 @@ public final class ClusterMetadata implements Catalog {
 
   @Override
   public @Nullable QueueDescriptor findQueueByName(String name) {
-    QueueRecord record = queuesByName.get(name);
-    return record == null ? null : record.getQueue();
+    return queuesById.findQueueByName(name);
   }
 
   @Override

@@ -8,12 +8,14 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queues by ID, which every message looks up several times. One thread writes, and any may
- * read.
+ * The queues by ID, which every message looks up several times, and by name. One thread writes, and
+ * any may read.
  */
 final class QueueIndex {
   /** Queue IDs differ only in their high bits, so they would collide in this map. */
   private final Map<Integer, QueueDescriptor> queuesByNumber = new ConcurrentHashMap<>();
+
+  private final Map<String, QueueDescriptor> queuesByName = new ConcurrentHashMap<>();
 
   /** For each dead-letter queue, how many queues name it. */
   private final Map<Integer, Integer> sourceCountsByNumber = new ConcurrentHashMap<>();
@@ -34,12 +36,17 @@ final class QueueIndex {
     return queueId < 0 ? null : queuesByNumber.get(RouteKeys.toQueueNumber(queueId));
   }
 
+  @Nullable QueueDescriptor findQueueByName(String name) {
+    return queuesByName.get(name);
+  }
+
   boolean isDeadLetterQueue(int queueId) {
     return sourceCountsByNumber.containsKey(RouteKeys.toQueueNumber(queueId));
   }
 
   void putQueue(QueueDescriptor queue) {
     countSource(queue, 1);
+    queuesByName.put(queue.getName(), queue);
     countSource(queuesByNumber.put(RouteKeys.toQueueNumber(queue.getQueueId()), queue), -1);
     slots.set(getSlotIndex(slots, queue.getQueueId()), queue);
     if (queuesByNumber.size() > slots.length()) {
@@ -56,6 +63,9 @@ final class QueueIndex {
     QueueDescriptor queue = queuesByNumber.remove(RouteKeys.toQueueNumber(queueId));
     slots.compareAndSet(getSlotIndex(slots, queueId), queue, null);
     countSource(queue, -1);
+    if (queue != null) {
+      queuesByName.remove(queue.getName(), queue);
+    }
   }
 
   private void countSource(@Nullable QueueDescriptor source, int delta) {

@@ -197,7 +197,8 @@ public final class SimulatedCluster {
             defaults.recallDelayMs(),
             defaults.errorRetryMs(),
             defaults.receiveLingerMs(),
-            scheduler.drawValue(2, defaults.minWatchBrokers()));
+            scheduler.drawValue(2, defaults.minWatchBrokers()),
+            scheduler.drawValue(0, defaults.maxOutputLookups()));
     return createClient(
         thread,
         new ClientSettings(
