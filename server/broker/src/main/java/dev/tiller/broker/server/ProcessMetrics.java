@@ -22,6 +22,7 @@ final class ProcessMetrics {
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
+    ProcessIo.CURRENT.registerMeters(registry);
     FunctionCounter.builder(
             "tiller.heap.allocated.bytes", ALLOCATION, HeapAllocation::sampleTotalBytes)
         .register(registry);

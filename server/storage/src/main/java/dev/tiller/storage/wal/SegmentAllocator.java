@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.BlockFile;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ final class SegmentAllocator implements AutoCloseable {
   private final SegmentFiles files;
   private final SegmentReferences references;
   private final Consumer<StorageException> failureHandler;
+  private final Counter zeroedBytes;
 
   /** Held during background I/O. Guards the next four fields, and is acquired before this. */
   private final Object ioLock = new Object();
@@ -71,6 +73,7 @@ final class SegmentAllocator implements AutoCloseable {
     this.files = files;
     this.references = new SegmentReferences(files, this::onSegmentsDropped);
     this.failureHandler = failureHandler;
+    this.zeroedBytes = environment.meterRegistry().counter("tiller.wal.zeroed.bytes");
     this.replayCandidates = new ArrayDeque<>(recovered.replayCandidates());
     this.writePosition = recovered.endPosition();
     this.releasedPosition = files.getManifest().getReleasedPosition();
@@ -336,6 +339,7 @@ final class SegmentAllocator implements AutoCloseable {
     BlockFile file = files.openFile(segment);
     try {
       files.writeZeros(segment, segment.startPosition(), segment.getEndPosition(), zeros);
+      zeroedBytes.increment((double) sizeBytes);
       file.sync();
       environment.fileSystem().syncDirectory();
     } catch (IOException e) {

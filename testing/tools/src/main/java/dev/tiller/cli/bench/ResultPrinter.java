@@ -1,6 +1,7 @@
 package dev.tiller.cli.bench;
 
 import dev.tiller.verifier.load.LoadResult;
+import dev.tiller.verifier.measurement.DiskBytes;
 import dev.tiller.verifier.measurement.StepResult;
 import dev.tiller.verifier.verification.Verdict;
 import java.io.PrintWriter;
@@ -35,6 +36,11 @@ public final class ResultPrinter {
   static void printResult(LoadResult result, PrintWriter out) {
     printSteps(result.steps(), out);
     out.printf("%nCPU, disk and network are per commit, for all brokers together.%n");
+    DiskBytes disk = result.lastStep().diskBytesByCause();
+    out.printf(
+        "Disk bytes of the last step: %.0f log, %.0f zero fill, %.0f checkpoint."
+            + " The kernel counted %.0f written and %.0f read.%n",
+        disk.log(), disk.zeroFill(), disk.checkpoint(), disk.kernelWritten(), disk.kernelRead());
     printVerdict(result, out);
   }
 

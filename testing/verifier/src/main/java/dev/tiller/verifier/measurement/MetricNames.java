@@ -9,6 +9,11 @@ public final class MetricNames {
   public static final String WAL_BYTES = "tiller.wal.bytes";
   public static final String WAL_FLUSHES = "tiller.wal.flushes";
   public static final String CHECKPOINT_BYTES = "tiller.checkpoint.bytes";
+  public static final String WAL_ZEROED_BYTES = "tiller.wal.zeroed.bytes";
+  public static final String OUTBOX_WRITTEN_BYTES = "tiller.outbox.written.bytes";
+  public static final String OUTBOX_FALLBACK_BYTES = "tiller.outbox.fallback.bytes";
+  public static final String DISK_WRITTEN_BYTES = "tiller.disk.written.bytes";
+  public static final String DISK_READ_BYTES = "tiller.disk.read.bytes";
   public static final String SENT_BYTES = "tiller.network.sent.bytes";
   public static final String RECEIVED_BYTES = "tiller.network.received.bytes";
   public static final String SENT_FRAMES = "tiller.network.sent.frames";
@@ -31,6 +36,11 @@ public final class MetricNames {
           WAL_BYTES,
           WAL_FLUSHES,
           CHECKPOINT_BYTES,
+          WAL_ZEROED_BYTES,
+          OUTBOX_WRITTEN_BYTES,
+          OUTBOX_FALLBACK_BYTES,
+          DISK_WRITTEN_BYTES,
+          DISK_READ_BYTES,
           SENT_BYTES,
           RECEIVED_BYTES,
           SENT_FRAMES,

@@ -3,7 +3,6 @@ package dev.tiller.verifier.measurement;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tiller.verifier.attribution.Attribution;
 import dev.tiller.verifier.workload.Schedule.Interval;
-import java.util.Arrays;
 import org.HdrHistogram.Histogram;
 
 /** The figures of one measured interval. docs/internals/benchmarking.md defines them. */
@@ -18,6 +17,7 @@ public record StepResult(
     double brokerAllocatedBytesPerCommit,
     double clientCpuUsPerCommit,
     double diskBytesPerCommit,
+    DiskBytes diskBytesByCause,
     double networkBytesPerCommit,
     double networkReceivedBytesPerCommit,
     double framesPerCommit,
@@ -45,6 +45,8 @@ public record StepResult(
       int partCount,
       Attribution attribution) {
     double commitCount = (double) step.commitCount();
+    DiskBytes diskBytes =
+        DiskBytes.compute(name -> (double) Math.round(divideIncrease(usage, commitCount, name)));
     return new StepResult(
         interval.sendsPerSecond(),
         divideRounded((double) step.sendCount(), interval.computeDurationSeconds()),
@@ -55,7 +57,8 @@ public record StepResult(
         divideIncrease(usage, commitCount * 1000, MetricNames.CPU_TIME_NS),
         divideIncrease(usage, commitCount, MetricNames.ALLOCATED_BYTES),
         divideIncrease(usage, commitCount * 1000 / partCount, MetricNames.CLIENT_CPU_TIME_NS),
-        divideIncrease(usage, commitCount, MetricNames.WAL_BYTES, MetricNames.CHECKPOINT_BYTES),
+        diskBytes.sumWrittenBytes(),
+        diskBytes,
         divideIncrease(usage, commitCount, MetricNames.SENT_BYTES),
         divideIncrease(usage, commitCount, MetricNames.RECEIVED_BYTES),
         divideIncrease(usage, commitCount, MetricNames.SENT_FRAMES),
@@ -84,12 +87,8 @@ public record StepResult(
     return Math.round(usage.increases().getOrDefault(counter, 0.0));
   }
 
-  private static double divideIncrease(BrokerUsage usage, double divisor, String... counters) {
-    return divideRounded(
-        Arrays.stream(counters)
-            .mapToDouble(name -> usage.increases().getOrDefault(name, 0.0))
-            .sum(),
-        divisor);
+  private static double divideIncrease(BrokerUsage usage, double divisor, String counter) {
+    return divideRounded(usage.increases().getOrDefault(counter, 0.0), divisor);
   }
 
   private static double toMillis(long micros) {

@@ -37,6 +37,7 @@ class LoadResultTest {
             "sends_per_s",
             "max_stall_ms",
             "disk_bytes_per_commit",
+            "disk_bytes_by_cause",
             "network_bytes_per_commit",
             "fsyncs_per_1000_commits",
             "peak_leases",
