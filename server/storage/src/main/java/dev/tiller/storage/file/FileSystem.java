@@ -17,6 +17,14 @@ public interface FileSystem {
     return openFile(name);
   }
 
+  /**
+   * Extends an empty file to {@code sizeBytes} of zeros and reserves their space, without writing
+   * them. That is durable after a sync. Returns false if the caller must write the zeros instead.
+   */
+  default boolean allocateSpace(String name, long sizeBytes) throws IOException {
+    return false;
+  }
+
   /** Deletes a file if it exists. Deletion is durable after {@link #syncDirectory}. */
   void deleteFile(String name) throws IOException;
 

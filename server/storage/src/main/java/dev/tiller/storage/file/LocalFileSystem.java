@@ -53,6 +53,11 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean allocateSpace(String name, long sizeBytes) throws IOException {
+    return SpaceAllocator.allocateSpace(directory.resolve(name), sizeBytes);
+  }
+
+  @Override
   public void probeDisk(String name, long offset, int readCount) throws IOException {
     Path path = directory.resolve(name);
     int blockBytes = Math.toIntExact(Files.getFileStore(path).getBlockSize());

@@ -16,11 +16,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps written-through segments ahead of the writer, by reusing released segments and creating new
- * ones on the background executor. Thread-safe; only {@link #close} blocks.
+ * Keeps allocated segments ahead of the writer, by reusing released segments and creating new ones
+ * on the background executor. Thread-safe; only {@link #close} blocks.
  */
 final class SegmentAllocator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
+
+  /**
+   * The first sync of an allocated block also writes metadata. From this many blocks per batch,
+   * that costs less than writing every block twice. See {@code journal/segment-allocation.md}.
+   */
+  private static final int MIN_UNFILLED_BATCH_BLOCKS = 8;
+
+  /** The mean size of a batch covers about this many batches. */
+  private static final int MEAN_BATCH_COUNT = 64;
 
   private final WalSettings settings;
   private final WalEnvironment environment;
@@ -56,6 +65,7 @@ final class SegmentAllocator implements AutoCloseable {
   /** No batch may pass this position, because the durable manifest may already end there. */
   private long trimPosition = Long.MAX_VALUE;
 
+  private volatile long meanBatchBytes;
   private volatile boolean isSpaceScarce;
   private volatile long releasedPosition;
   private volatile long readablePosition;
@@ -117,6 +127,7 @@ final class SegmentAllocator implements AutoCloseable {
   }
 
   synchronized void onBatchDurable(Batch batch) {
+    meanBatchBytes += (batch.getSizeBytes() - meanBatchBytes) / MEAN_BATCH_COUNT;
     if (files.getManifest().fillsSegment(batch.startPosition(), batch.endPosition())) {
       replayCandidates.addLast(batch.endPosition());
       scheduleTask();
@@ -333,13 +344,12 @@ final class SegmentAllocator implements AutoCloseable {
                 settings.minSegmentBytes()),
             settings.maxSegmentBytes());
     Segment segment = new Segment(nextFileId++, manifest.getEndPosition(), (int) sizeBytes);
-    if (zeros == null) {
-      zeros = environment.fileSystem().allocateBuffer(settings.bufferBytes());
-    }
     BlockFile file = files.openFile(segment);
     try {
-      files.writeZeros(segment, segment.startPosition(), segment.getEndPosition(), zeros);
-      zeroedBytes.increment((double) sizeBytes);
+      if (meanBatchBytes < (long) MIN_UNFILLED_BATCH_BLOCKS * settings.blockBytes()
+          || !environment.fileSystem().allocateSpace(segment.getFileName(), sizeBytes)) {
+        fillWithZeros(segment);
+      }
       file.sync();
       environment.fileSystem().syncDirectory();
     } catch (IOException e) {
@@ -347,6 +357,14 @@ final class SegmentAllocator implements AutoCloseable {
       throw e;
     }
     return segment;
+  }
+
+  private void fillWithZeros(Segment segment) throws IOException {
+    if (zeros == null) {
+      zeros = environment.fileSystem().allocateBuffer(settings.bufferBytes());
+    }
+    files.writeZeros(segment, segment.startPosition(), segment.getEndPosition(), zeros);
+    zeroedBytes.increment(segment.sizeBytes());
   }
 
   private synchronized void onOutOfSpace(IOException cause) {

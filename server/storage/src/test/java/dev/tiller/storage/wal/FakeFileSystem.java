@@ -27,6 +27,7 @@ final class FakeFileSystem implements FileSystem {
 
   final Map<String, FakeFile> files = new TreeMap<>();
   Interceptor interceptor = operation -> {};
+  boolean canAllocateSpace = true;
 
   void failOn(Operation failing) {
     failOn(failing, "injected " + failing + " failure");
@@ -77,6 +78,15 @@ final class FakeFileSystem implements FileSystem {
     FakeFile file = openFile(name);
     file.isCached = true;
     return file;
+  }
+
+  @Override
+  public boolean allocateSpace(String name, long sizeBytes) throws IOException {
+    if (canAllocateSpace) {
+      interceptor.beforeOperation(Operation.EXTEND);
+      files.get(name).content = new byte[(int) sizeBytes];
+    }
+    return canAllocateSpace;
   }
 
   long countOpenFiles() {

@@ -139,6 +139,23 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
   return pwrite(fd, bytes, length, offset);
 }
 
+int fallocate(int fd, int mode, off_t offset, off_t length) {
+  int64_t quota_bytes = tiller_control->quota_bytes;
+  struct stat status;
+  if ((mode & FALLOC_FL_KEEP_SIZE) || !is_data_file(fd, &status)) {
+    return REAL(fallocate)(fd, mode, offset, length);
+  }
+  int64_t growth_bytes = offset + length - status.st_size;
+  if (quota_bytes && growth_bytes > 0 && reserve_bytes(quota_bytes, growth_bytes) < growth_bytes) {
+    errno = ENOSPC;
+    return -1;
+  }
+  if (tiller_control->record_unsynced_writes) {
+    record_undo(fd, &status, status.st_size, 0);
+  }
+  return REAL(fallocate)(fd, mode, offset, length);
+}
+
 static int sync_file(int fd, int (*sync_function)(int)) {
   struct stat status;
   if (!is_data_file(fd, &status)) {
