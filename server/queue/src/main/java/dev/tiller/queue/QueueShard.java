@@ -45,6 +45,7 @@ import dev.tiller.queue.merge.ShardAbsorber;
 import dev.tiller.queue.merge.ShardRetirer;
 import dev.tiller.queue.migration.LegacyDelayBarrier;
 import dev.tiller.queue.migration.Migrations;
+import dev.tiller.queue.ordering.IdleKeyEvictor;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyListener;
@@ -175,6 +176,7 @@ final class QueueShard implements KeyListener {
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds, staleMessages);
     subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
+    components.add(new IdleKeyEvictor(runtime, keys));
     Collections.addAll(components, tailAdmitter, tailTrimmer, producers.trimmer, producers.admin);
     Collections.addAll(components, admission, quotas, deadLetterMover, stateSweeps, recordTrimmer);
     components.add(new ExcessDepthMonitor(runtime, keys.getQueues(), admission));

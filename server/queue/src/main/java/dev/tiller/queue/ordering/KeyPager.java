@@ -78,7 +78,9 @@ final class KeyPager {
   boolean admitReadyKey(KeyEntry entry) {
     QueueState queue = entry.queue;
     int limit;
-    if (!queue.ageCutoff.isActive()) {
+    if (queue.idle) {
+      limit = 1;
+    } else if (!queue.ageCutoff.isActive()) {
       limit = getReadyKeyLimit();
     } else if (queue.ageCutoff.admitsKey(entry.headStoredAtMs, runtime.loop.getWallClockMs())) {
       limit = getOldKeyLimit();
@@ -133,6 +135,7 @@ final class KeyPager {
 
   private void requestScanIfNeeded(QueueState queue) {
     if (queue.pageRequested
+        || (queue.idle && queue.readyKeys.size() > 0)
         || (queue.scanCursor == null && queue.nextCycleMs == QueueState.NEVER)) {
       return;
     }

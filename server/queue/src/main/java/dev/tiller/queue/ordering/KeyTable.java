@@ -167,6 +167,8 @@ public final class KeyTable {
     entry.inReadyList = false;
     suspendKey(entry);
     queue.grantsUntilPage--;
+    queue.idle = false;
+    queue.ticksWithoutGrant = 0;
     if (queue.hasTail()) {
       listener.onKeyTaken(entry);
     }

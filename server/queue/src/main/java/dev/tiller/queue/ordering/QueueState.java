@@ -69,6 +69,12 @@ public final class QueueState {
   /** A worker has subscribed. Until then, the tail stays where it is. */
   boolean subscribed;
 
+  /** {@link IdleKeyEvictor} has limited the ready list to one key, until the next grant. */
+  boolean idle;
+
+  /** The ticks in which that evictor has seen ready keys, since the last grant. */
+  int ticksWithoutGrant;
+
   /** The grants after which a page is read even if many keys are ready. */
   long grantsUntilPage;
 

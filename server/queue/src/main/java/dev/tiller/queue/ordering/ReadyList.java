@@ -58,6 +58,11 @@ final class ReadyList {
     return selectNextKeys().remove();
   }
 
+  /** Removes a key, but not the one with the lowest rank of those that joined in order. */
+  KeyEntry removeLaterKey() {
+    return appendedKeys.size() > 1 ? appendedKeys.removeLast() : insertedKeys.remove();
+  }
+
   void removeEmptyKeys() {
     appendedKeys.removeIf(entry -> entry.messageCount == 0);
     insertedKeys.removeIf(entry -> entry.messageCount == 0);

@@ -64,6 +64,11 @@ public final class MemoryBudget {
       return limitBytes;
     }
 
+    /** Returns the usage of all accounts together, divided by the limit. */
+    public double getUsedFraction() {
+      return (double) getTotalBytes() / limitBytes;
+    }
+
     /** Returns whether twice the limit is reached. */
     public boolean isExceededTwice() {
       return getTotalBytes() >= 2 * limitBytes;

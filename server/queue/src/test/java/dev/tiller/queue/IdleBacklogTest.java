@@ -1,0 +1,66 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.BILLING;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.TIMING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.queue.runtime.QueueServiceSettings;
+import dev.tiller.queue.runtime.Tables;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backlogs that nobody consumes, with more keys than half of the key cache holds. */
+class IdleBacklogTest {
+  private static final int IDLE_KEY_COUNT = 1000;
+  private static final int BURST_KEY_COUNT = 200;
+
+  private final TestCluster cluster =
+      new TestCluster(QueueServiceSettings.DEFAULT.sizes(), 4 << 20);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void burstOfAnotherQueueStaysInMemory(boolean hadWorker) {
+    if (hadWorker) {
+      cluster.subscribeWorker(BILLING, 0);
+    }
+    cluster.sendToKeys(BILLING, "idle", IDLE_KEY_COUNT, 0);
+    cluster.loop.advanceMs((hadWorker ? 62 : 4) * TIMING.tickMs());
+
+    cluster.sendToKeys(DISPATCH, "burst", BURST_KEY_COUNT, 0);
+
+    assertThat(cluster.getShard(DISPATCH).countRows(Tables.TAIL)).isZero();
+  }
+
+  @Test
+  void evictedKeysAreCountedAndDeliveredBeforeTheirLaterMessages() {
+    cluster.sendToKeys(BILLING, "idle", IDLE_KEY_COUNT, 0);
+    cluster.loop.advanceMs(4 * TIMING.tickMs());
+    cluster.sendMessages(BILLING, "idle100", "later");
+    assertThat(cluster.sumStatistic(BILLING, ShardQueueStats::getReadyCount))
+        .isEqualTo(IDLE_KEY_COUNT + 1);
+
+    List<String> bodies = cluster.subscribeWorker(BILLING, 10).drainMessages();
+
+    assertThat(bodies)
+        .hasSize(IDLE_KEY_COUNT + 1)
+        .containsAll(IntStream.range(0, IDLE_KEY_COUNT).mapToObj(index -> "idle" + index).toList())
+        .containsSubsequence("idle100", "later");
+  }
+
+  @Test
+  void queueWhoseWorkerHoldsALeaseKeepsItsReadyKeys() {
+    cluster.subscribeWorker(BILLING, 1);
+    cluster.sendToKeys(BILLING, "slow", IDLE_KEY_COUNT, 0);
+    cluster.catalog.editSettings(BILLING, settings -> settings.setLeaseMs(600_000));
+    cluster.subscribeWorker(BILLING, 1);
+
+    cluster.loop.advanceMs(200 * TIMING.tickMs());
+
+    assertThat(cluster.metrics.spilledKeys.count()).isZero();
+  }
+}
