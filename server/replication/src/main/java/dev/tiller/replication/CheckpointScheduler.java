@@ -2,8 +2,11 @@ package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.CheckpointWriter;
+import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.SegmentCollector;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.wal.WriteAheadLog;
@@ -30,8 +33,14 @@ final class CheckpointScheduler {
   /** Of the memory for write buffers. Below one half, held entries never pause replication. */
   private static final double MAX_HELD_FRACTION = 0.45;
 
-  private final HostContext host;
+  private final ReplicationSettings settings;
+  private final OpenStorage storage;
+  private final DiskMonitor disk;
+  private final BufferMemory memory;
+  private final BackPressure backPressure;
+  private final ReplicationMetrics metrics;
   private final EventLoop eventLoop;
+  private final HostLoops loops;
   private final WriteAheadLog wal;
   private final SegmentCollector collector;
   private final ReplicationSettings.Checkpoints limits;
@@ -55,14 +64,28 @@ final class CheckpointScheduler {
   private long neededPosition;
   private long unappliedBytes;
 
-  CheckpointScheduler(HostContext host) {
-    this.host = host;
-    eventLoop = host.environment.loops().get(0);
-    wal = host.storage.getWal();
-    limits = host.settings.checkpoints();
+  CheckpointScheduler(
+      ReplicationSettings settings,
+      OpenStorage storage,
+      DiskMonitor disk,
+      BufferMemory memory,
+      BackPressure backPressure,
+      ReplicationMetrics metrics,
+      EventLoop eventLoop,
+      HostLoops loops) {
+    this.settings = settings;
+    this.storage = storage;
+    this.disk = disk;
+    this.memory = memory;
+    this.backPressure = backPressure;
+    this.metrics = metrics;
+    this.eventLoop = eventLoop;
+    this.loops = loops;
+    wal = storage.getWal();
+    limits = settings.checkpoints();
     collector =
         new SegmentCollector(
-            host.storage, host.disk, eventLoop, host.metrics.copiedValueBytes, limits.intervalMs());
+            storage, disk, eventLoop, metrics.copiedValueBytes, limits.intervalMs());
   }
 
   /** Starts scheduling, from any thread, after every loop's start has been queued. */
@@ -73,7 +96,7 @@ final class CheckpointScheduler {
 
   /** Starts a checkpoint if the write buffers call for one. Callable from any loop. */
   void checkBufferSize() {
-    if (host.memory.getActiveBytes() >= getBufferBytesLimit()) {
+    if (memory.getActiveBytes() >= getBufferBytesLimit()) {
       requestCheckpoint();
     }
   }
@@ -85,8 +108,7 @@ final class CheckpointScheduler {
    */
   long getMaxRetainedBytes() {
     return limitToDiskSpace(
-        Math.max(
-            host.settings.disk().maxRetainedWalBytes(), wal.getAppendPosition() - catchUpPosition));
+        Math.max(settings.disk().maxRetainedWalBytes(), wal.getAppendPosition() - catchUpPosition));
   }
 
   /**
@@ -99,29 +121,28 @@ final class CheckpointScheduler {
 
   private void onTick() {
     tickCount++;
-    host.backPressure.onTick();
-    boolean isStalled =
-        isRunning.get() && host.backPressure.isCheckpointOverdue() && !host.disk.isFull();
-    stallMs = isStalled ? stallMs + host.settings.tickMs() : 0;
-    eventLoop.schedule(host.settings.tickMs(), this::onTick);
+    backPressure.onTick();
+    boolean isStalled = isRunning.get() && backPressure.isCheckpointOverdue() && !disk.isFull();
+    stallMs = isStalled ? stallMs + settings.tickMs() : 0;
+    eventLoop.schedule(settings.tickMs(), this::onTick);
     long durablePosition = wal.getDurablePosition();
-    boolean needsSpace = host.disk.isFull() && tickCount % RECLAIM_INTERVAL_TICKS == 0;
+    boolean needsSpace = disk.isFull() && tickCount % RECLAIM_INTERVAL_TICKS == 0;
     boolean isDue =
         needsSpace
             || durablePosition - startPosition >= getWalBytesLimit()
-            || (tickCount - startTick) * host.settings.tickMs() >= limits.intervalMs();
+            || (tickCount - startTick) * settings.tickMs() >= limits.intervalMs();
     if (isDue && durablePosition > releasablePosition) {
       requestCheckpoint();
     }
     if (needsSpace) {
-      host.disk.reclaimStore();
+      disk.reclaimStore();
     }
     checkBufferSize();
     if (!isRunning.get()) {
       collector.sweepIfDue();
     }
-    recordPosition(recentPositions, durablePosition, getRetentionMs() / host.settings.tickMs());
-    recordPosition(catchUpPositions, durablePosition, host.settings.raft().electionTicks());
+    recordPosition(recentPositions, durablePosition, getRetentionMs() / settings.tickMs());
+    recordPosition(catchUpPositions, durablePosition, settings.raft().electionTicks());
     catchUpPosition = catchUpPositions.firstLong();
     releaseWal();
   }
@@ -135,9 +156,9 @@ final class CheckpointScheduler {
   }
 
   private long limitToDiskSpace(long retainedBytes) {
-    return host.disk.isFull()
+    return disk.isFull()
         ? wal.getUsage().allocatedBytes() / 2
-        : host.disk.scaleToCapacity(retainedBytes);
+        : disk.scaleToCapacity(retainedBytes);
   }
 
   /**
@@ -145,8 +166,8 @@ final class CheckpointScheduler {
    * keeps its size when the write rate rises, instead of zero-filling segments on a busy disk.
    */
   private long getRetentionMs() {
-    long retentionMs = host.settings.disk().walRetentionMs();
-    return host.loops.stream().anyMatch(ReplicaLoop::hasAbsentPeer) ? retentionMs : retentionMs / 2;
+    long retentionMs = settings.disk().walRetentionMs();
+    return loops.hasAbsentPeer() ? retentionMs : retentionMs / 2;
   }
 
   private void requestCheckpoint() {
@@ -162,12 +183,9 @@ final class CheckpointScheduler {
     // The last term keeps the copies themselves from causing the next relocation.
     long relocationPosition = startPosition - getWalBytesLimit() - 2 * unappliedBytes;
     unappliedBytes = 0;
-    awaitedLoopCount = host.loops.size();
-    host.shardLoops.executeOnAllLoops(
-        loop -> {
-          UnappliedEntries unapplied = loop.shards.writeCheckpoints(relocationPosition);
-          eventLoop.execute(() -> onLoopCheckpointed(unapplied));
-        });
+    awaitedLoopCount = loops.getLoopCount();
+    loops.writeCheckpoints(
+        relocationPosition, unapplied -> eventLoop.execute(() -> onLoopCheckpointed(unapplied)));
   }
 
   private void onLoopCheckpointed(UnappliedEntries unapplied) {
@@ -176,7 +194,7 @@ final class CheckpointScheduler {
     if (--awaitedLoopCount > 0) {
       return;
     }
-    CheckpointWriter writer = host.storage.getWriter();
+    CheckpointWriter writer = storage.getWriter();
     if (neededPosition > releasablePosition) {
       CheckpointBatch batch = new CheckpointBatch();
       batch.put(
@@ -189,7 +207,7 @@ final class CheckpointScheduler {
 
   private void onCheckpointDurable() {
     releasablePosition = Math.max(releasablePosition, neededPosition);
-    host.metrics.checkpoints.increment();
+    metrics.checkpoints.increment();
     stallMs = 0;
     collector.onCheckpointDurable(releasablePosition);
     collector.sweepIfDue();
@@ -203,10 +221,8 @@ final class CheckpointScheduler {
     long retainedPosition =
         Math.max(
             recentPositions.isEmpty() ? 0 : recentPositions.firstLong(),
-            wal.getAppendPosition() - limitToDiskSpace(host.settings.disk().maxRetainedWalBytes()));
-    for (ReplicaLoop loop : host.loops) {
-      retainedPosition = Math.min(retainedPosition, loop.getUnreplicatedPosition());
-    }
+            wal.getAppendPosition() - limitToDiskSpace(settings.disk().maxRetainedWalBytes()));
+    retainedPosition = Math.min(retainedPosition, loops.getUnreplicatedPosition());
     retainedPosition = Math.max(retainedPosition, wal.getAppendPosition() - getMaxRetainedBytes());
     long position =
         Math.max(wal.getReleasedPosition(), Math.min(releasablePosition, retainedPosition));
@@ -215,12 +231,9 @@ final class CheckpointScheduler {
 
   /** Released records stay readable for absent followers, in part of the space that is left. */
   private long findArchivePosition(long releasedPosition) {
-    long position = releasedPosition;
-    for (ReplicaLoop loop : host.loops) {
-      position = Math.min(position, loop.getArchivePosition());
-    }
+    long position = Math.min(releasedPosition, loops.getArchivePosition());
     long archivedBytes = wal.getReleasedPosition() - wal.getReadablePosition();
-    long spareBytes = host.disk.getBytesAboveReserve();
+    long spareBytes = disk.getBytesAboveReserve();
     long maxBytes =
         spareBytes == 0 ? 0 : spareBytes / ARCHIVE_DIVISOR + archivedBytes / ARCHIVE_DIVISOR;
     return Math.max(position, releasedPosition - maxBytes);
@@ -242,14 +255,12 @@ final class CheckpointScheduler {
   /** Buffered rows count as used disk space, so a small volume allows only few of them. */
   private long limitBuffersToVolume(long sizeBytes) {
     return Math.min(
-        sizeBytes, Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 16));
+        sizeBytes, Math.max(MIN_BUFFER_BYTES, disk.scaleToCapacity(Long.MAX_VALUE) / 16));
   }
 
   /** On a full disk the WAL cannot grow, so it must be reused well before it is exhausted. */
   private long getWalBytesLimit() {
-    long limitBytes = host.disk.scaleToCapacity(2 * limits.walBytes()) / 2;
-    return host.disk.isFull()
-        ? Math.min(limitBytes, wal.getUsage().allocatedBytes() / 4)
-        : limitBytes;
+    long limitBytes = disk.scaleToCapacity(2 * limits.walBytes()) / 2;
+    return disk.isFull() ? Math.min(limitBytes, wal.getUsage().allocatedBytes() / 4) : limitBytes;
   }
 }

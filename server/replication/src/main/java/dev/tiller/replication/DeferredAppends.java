@@ -11,6 +11,7 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,9 @@ final class DeferredAppends {
   /** Deferral ends once the shard has not been busy for this many ticks. */
   private static final int MAX_QUIET_TICKS = 20;
 
-  private final Replica replica;
+  private final ShardIo shard;
+  private final ReplicaRows rows;
+  private final Supplier<@Nullable LeaderRowStore> sessionSupplier;
   private final RaftNode node;
   private final HostContext host;
   private final EventLoop eventLoop;
@@ -40,19 +43,25 @@ final class DeferredAppends {
   /** When an entry was last committed, or the only uncommitted one was proposed. */
   private long commitWaitStartMs;
 
-  DeferredAppends(Replica replica) {
-    this.replica = replica;
-    node = replica.node;
-    host = replica.shard.loop.host;
-    eventLoop = replica.shard.loop.eventLoop;
-    selector = new DeferralSelector(node, replica.shard.loop.getBrokerId(), replica.shard.shardId);
+  DeferredAppends(
+      ShardIo shard,
+      RaftNode node,
+      ReplicaRows rows,
+      Supplier<@Nullable LeaderRowStore> sessionSupplier) {
+    this.shard = shard;
+    this.node = node;
+    this.rows = rows;
+    this.sessionSupplier = sessionSupplier;
+    host = shard.loop.host;
+    eventLoop = shard.loop.eventLoop;
+    selector = new DeferralSelector(node, shard.loop.getBrokerId(), shard.shardId);
   }
 
   /** Sends {@code message} now or later, in order with the receiver's other requests. */
   void sendMessage(int receiverId, RaftMessage message) {
     DeferredRequests queue = findQueue(receiverId);
     if (queue == null || !(message.body() instanceof AppendRequest request)) {
-      replica.shard.sendMessage(receiverId, message);
+      shard.sendMessage(receiverId, message);
       return;
     }
     if (request.previousIndex() == node.getCommitIndex()) {
@@ -76,11 +85,11 @@ final class DeferredAppends {
   /** Sends what is compacted, and decides anew whom to defer. */
   void onTick() {
     quietTickCount =
-        replica.getSession() != null && isBusy()
+        sessionSupplier.get() != null && isBusy()
             ? 0
             : Math.min(MAX_QUIET_TICKS, quietTickCount + 1);
     lastIndexAtPreviousTick = node.getLastIndex();
-    if (quietTickCount == MAX_QUIET_TICKS || replica.getSession() == null) {
+    if (quietTickCount == MAX_QUIET_TICKS || sessionSupplier.get() == null) {
       stopDeferring();
       selector.forgetLags();
       return;
@@ -115,13 +124,13 @@ final class DeferredAppends {
     }
     stopDeferring();
     deferredVoterIds = voterIds;
-    IntPredicate canOmitRows = requireNonNull(replica.getSession())::canOmitRows;
+    IntPredicate canOmitRows = requireNonNull(sessionSupplier.get())::canOmitRows;
     for (int voterId : voterIds) {
       queues.add(
           new DeferredRequests(
               host.settings.raft().maxInflightBytes(),
               entry -> compactEntry(entry, canOmitRows),
-              message -> replica.shard.sendMessage(voterId, message)));
+              message -> shard.sendMessage(voterId, message)));
     }
   }
 
@@ -141,7 +150,7 @@ final class DeferredAppends {
   }
 
   private boolean isBusy() {
-    long tickBytes = replica.shard.log.getPositions().getBytesAfter(lastIndexAtPreviousTick);
+    long tickBytes = shard.log.getPositions().getBytesAfter(lastIndexAtPreviousTick);
     return tickBytes * 1000 / host.settings.tickMs() >= host.settings.deferralBytesPerSecond();
   }
 
@@ -160,7 +169,7 @@ final class DeferredAppends {
   }
 
   private Entry compactEntry(Entry entry, IntPredicate canOmitRows) {
-    SharedBuffer payload = replica.rows.committedEntries.compactPayload(entry.index(), canOmitRows);
+    SharedBuffer payload = rows.committedEntries.compactPayload(entry.index(), canOmitRows);
     if (payload == null) {
       entry.payload().retain();
       return entry;

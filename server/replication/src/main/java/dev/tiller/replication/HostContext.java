@@ -2,7 +2,6 @@ package dev.tiller.replication;
 
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.waits.WaitLog;
-import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.rows.BufferMemory;
@@ -11,15 +10,8 @@ import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
 import dev.tiller.shard.DiskReserve;
-import dev.tiller.shard.replica.LocalRecords;
-import dev.tiller.storage.CorruptionException;
-import dev.tiller.transport.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -34,7 +26,7 @@ final class HostContext {
   final DiskMonitor disk;
   final BackPressure backPressure;
   final ShardDirectory directory;
-  final ShardLoops shardLoops;
+  final HostLoops loops;
   final SnapshotThrottle snapshotThrottle;
   final ReplicationMetrics metrics;
   final WaitLog waitLog;
@@ -42,9 +34,6 @@ final class HostContext {
 
   /** The monotonic time until which no {@link ReadStallDetector} reports a stall. */
   final AtomicLong readGraceDeadlineMs = new AtomicLong(Long.MIN_VALUE);
-
-  /** Constant after construction. */
-  final List<ReplicaLoop> loops = new ArrayList<>();
 
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
@@ -54,7 +43,9 @@ final class HostContext {
 
   volatile int featureLevel = FeatureLevel.V3;
 
-  HostContext(HostEnvironment environment, Recovery.Result recovered) {
+  /** Calls no method of {@code loops}, which may be under construction. */
+  HostContext(HostEnvironment environment, Recovery.Result recovered, HostLoops loops) {
+    this.loops = loops;
     this.environment = environment;
     settings = environment.settings();
     storage =
@@ -66,11 +57,7 @@ final class HostContext {
     shardStore = new ShardStore(storage);
     memory = recovered.memory();
     disk =
-        new DiskMonitor(
-            storage,
-            memory,
-            () -> loops.stream().mapToLong(ReplicaLoop::getUnappliedBytes).sum(),
-            settings.disk().reserveBytes());
+        new DiskMonitor(storage, memory, loops::getUnappliedBytes, settings.disk().reserveBytes());
     memory.setReferencePolicy(
         new LiveReferencePolicy(storage, disk, settings.checkpoints().bufferBytes()));
     cutSnapshots =
@@ -78,7 +65,7 @@ final class HostContext {
             storage, environment.loops().get(0), () -> disk.getReserve() != DiskReserve.SUFFICIENT);
     backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
     directory = new ShardDirectory(environment.loops().size());
-    shardLoops = new ShardLoops(loops, directory);
+
     snapshotThrottle = new SnapshotThrottle(settings.snapshots());
     metrics = new ReplicationMetrics(environment.meterRegistry(), memory, disk, directory, storage);
     metrics.damagedWalBatches.increment(recovered.damagedBatchCount());
@@ -86,11 +73,16 @@ final class HostContext {
     waitLog =
         new WaitLog(
             wallClockMs.getAsLong(), new WaitMetrics(environment.meterRegistry(), wallClockMs));
-    checkpoints = new CheckpointScheduler(this);
-    for (int index = 0; index < environment.loops().size(); index++) {
-      loops.add(
-          new ReplicaLoop(this, index, new SplittableRandom(environment.random().nextLong())));
-    }
+    checkpoints =
+        new CheckpointScheduler(
+            settings,
+            storage,
+            disk,
+            memory,
+            backPressure,
+            metrics,
+            environment.loops().get(0),
+            loops);
   }
 
   /**
@@ -111,35 +103,6 @@ final class HostContext {
   }
 
   private int countReplicas() {
-    return Math.max(1, loops.stream().mapToInt(ReplicaLoop::getReplicaCount).sum());
-  }
-
-  /** Runs {@code task} on a shard's loop, assigning one if the shard has none. */
-  void executeOnShardLoop(int shardId, int expectedLeaderId, Consumer<ReplicaLoop> task) {
-    shardLoops.getOrAddLoop(shardId, expectedLeaderId).executeOnOwner(task);
-  }
-
-  /** Starts the periodic tasks, after every loop's start has been queued. */
-  void startBackgroundTasks(LocalRecords records) {
-    checkpoints.start();
-    new LoopBalancer(loops, shardLoops, directory, settings.tickMs()).start();
-    EventLoop eventLoop = environment.loops().get(0);
-    new StoreScrubber(settings.scrub(), storage, records, metrics, eventLoop).resumePass();
-    new StoreRepairer(
-            settings, storage, disk, snapshotThrottle, metrics, eventLoop, this::onUnreadableShard)
-        .scheduleCheck();
-  }
-
-  private void onUnreadableShard(int shardId, CorruptionException damage) {
-    executeOnShardLoop(
-        shardId,
-        RaftNode.NO_REPLICA,
-        loop -> {
-          Replica replica = loop.shards.findReplica(shardId);
-          // An only replica keeps serving the rows that it can read.
-          if (replica != null && !replica.isOnlyVoter()) {
-            replica.onUnreadableRows(damage);
-          }
-        });
+    return Math.max(1, loops.getReplicaCount());
   }
 }

@@ -76,15 +76,19 @@ final class LeaderRowStore extends AbstractRowStore {
   private record SplitRequest(
       Split split, long catchUpDeadlineMs, CompletableFuture<SplitResult> result) {}
 
-  private final Replica replica;
+  private final ShardIo shard;
+  private final ReplicaRows rows;
+  private final MembershipDriver membershipDriver;
+  private final RangeChangeGate rangeChangeGate;
   private final RaftNode node;
-  private final ReplicaLoop loop;
+  private final LoopIo loop;
   private final HostContext host;
   private final long term;
   private final KeyRange range;
   private final ArrayDeque<SealedBatch> sealedBatches = new ArrayDeque<>();
   private final ArrayDeque<ProposedBatch> proposedBatches = new ArrayDeque<>();
   private final Consumer<CorruptionException> damageHandler;
+  private final Runnable sealTask = this::onIterationEnd;
   private final SealDelay sealDelay;
   private final WaitProbes waits;
   private final ShardService service;
@@ -107,22 +111,30 @@ final class LeaderRowStore extends AbstractRowStore {
   private DiskReserve peerDiskReserve = DiskReserve.SUFFICIENT;
 
   /** Creates the service, which may use this store at once. */
-  LeaderRowStore(Replica replica, long term) {
-    super(replica.shard.loop.host.memory.getHashSeed());
-    this.replica = replica;
+  LeaderRowStore(
+      ShardIo shard,
+      RaftNode node,
+      ReplicaRows rows,
+      MembershipDriver membershipDriver,
+      RangeChangeGate rangeChangeGate,
+      Consumer<CorruptionException> onDamage,
+      long term) {
+    super(shard.loop.host.memory.getHashSeed());
+    this.shard = shard;
+    this.node = node;
+    this.rows = rows;
+    this.membershipDriver = membershipDriver;
+    this.rangeChangeGate = rangeChangeGate;
     this.term = term;
-    node = replica.node;
-    loop = replica.shard.loop.getOwner();
+    loop = shard.loop.getOwner();
     host = loop.host;
-    range = replica.rows.getRange();
-    damageHandler =
-        damage -> replica.shard.loop.eventLoop.execute(() -> replica.onUnreadableRows(damage));
+    range = rows.getRange();
+    damageHandler = damage -> shard.loop.eventLoop.execute(() -> onDamage.accept(damage));
     sealDelay = new SealDelay(loop.eventLoop, this::scheduleSeal);
     updateDiskLimits();
-    waits = loop.waits.openProbes(replica.shard.shardId);
+    waits = loop.waits.openProbes(shard.shardId);
     waits.addProbe(Wait.Stage.REPLICATION, this::getOldestSealMs, this::findMostAdvancedFollower);
-    ShardContext context =
-        new ShardContext(replica.shard.shardId, range, this, loop.eventLoop, waits);
+    ShardContext context = new ShardContext(shard.shardId, range, this, loop.eventLoop, waits);
     service = host.environment.serviceFactory().apply(context);
   }
 
@@ -145,7 +157,7 @@ final class LeaderRowStore extends AbstractRowStore {
   @Override
   protected @Nullable BufferedRow findOlderRow(SharedBuffer key) {
     // After a migration, the replica belongs to another thread than its stopped service.
-    return isStopped ? null : replica.rows.buffers.findRow(key);
+    return isStopped ? null : rows.buffers.findRow(key);
   }
 
   @Override
@@ -241,12 +253,12 @@ final class LeaderRowStore extends AbstractRowStore {
       return;
     }
     if (RowKey.isListTable(from.table())) {
-      replica.rows.committedEntries.applyListMutations();
+      rows.committedEntries.applyListMutations();
     } else {
       long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
-      replica.rows.committedEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
+      rows.committedEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
     }
-    PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
+    PageScan scan = rows.buffers.startScan(start, end, maxRows, maxBytes);
     loop.submitScan(scan, guardedCallback, damageHandler);
   }
 
@@ -257,7 +269,7 @@ final class LeaderRowStore extends AbstractRowStore {
 
   @Override
   public double getWritePressure() {
-    if (isStopped || replica.membershipDriver.isHandingOverUrgently()) {
+    if (isStopped || membershipDriver.isHandingOverUrgently()) {
       return 1;
     }
     return Math.max(
@@ -294,8 +306,7 @@ final class LeaderRowStore extends AbstractRowStore {
   public boolean tryExtendRange(long endKey, long rangeVersion) {
     Merge requested = new Merge(endKey, rangeVersion);
     // The service keeps running while the retired replicas are deleted.
-    merge =
-        replica.rangeChangeGate.prepareMerge(requested) && tryRestartService() ? requested : null;
+    merge = rangeChangeGate.prepareMerge(requested) && tryRestartService() ? requested : null;
     return merge != null;
   }
 
@@ -347,7 +358,7 @@ final class LeaderRowStore extends AbstractRowStore {
     return isWritable ? service : null;
   }
 
-  void onIterationEnd() {
+  private void onIterationEnd() {
     if (shouldSeal()) {
       sealBatch(null);
     }
@@ -474,7 +485,7 @@ final class LeaderRowStore extends AbstractRowStore {
     if (isStopped) {
       return;
     }
-    LOG.error("The leader of shard {} steps down: {}", replica.shard.shardId, reason);
+    LOG.error("The leader of shard {} steps down: {}", shard.shardId, reason);
     isWritable = false;
     sealedBatches.clear();
     sealedBytes = 0;
@@ -505,7 +516,7 @@ final class LeaderRowStore extends AbstractRowStore {
         && !isWritable
         && sealedBatches.size() == 1
         && loop.eventLoop.getMonotonicMs() < splitRequest.catchUpDeadlineMs()
-        && replica.membershipDriver.hasFollowerCatchingUp();
+        && membershipDriver.hasFollowerCatchingUp();
   }
 
   private void failSplit() {
@@ -526,7 +537,7 @@ final class LeaderRowStore extends AbstractRowStore {
   private void scheduleSeal() {
     if (!isSealScheduled) {
       isSealScheduled = true;
-      loop.scheduleSeal(this);
+      loop.scheduleSeal(sealTask);
     }
   }
 

@@ -15,7 +15,6 @@ import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.log.ShardLog;
-import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.MetadataKind;
@@ -32,12 +31,13 @@ import org.slf4j.LoggerFactory;
  * One shard on one broker, for the life of the process. It runs a succession of {@link Replica}s: a
  * new one starts whenever the shard's rows arrive or are discarded. Owned by the shard's loop.
  */
-final class LocalShard {
+final class LocalShard implements SnapshotReceiver.Target {
   private static final Logger LOG = LoggerFactory.getLogger(LocalShard.class);
 
   final ShardLoop loop;
   final int shardId;
   final ShardLog log;
+  private final ShardIo io;
   private final HostContext host;
   private final SnapshotReceiver snapshotReceiver;
   private @Nullable Replica replica;
@@ -58,20 +58,23 @@ final class LocalShard {
     this.loop = loop;
     this.shardId = shardId;
     this.log = log;
+    io = new ShardIo(shardId, loop, log);
     host = loop.host;
     claim = new ProcessClaim(loop.random.nextLong(), 0);
-    snapshotReceiver = new SnapshotReceiver(this);
+    snapshotReceiver = new SnapshotReceiver(io, this);
     if (log.getHardState().getGeneration() > 0) {
       host.directory.markLogDiscarded(shardId);
     }
   }
 
-  @Nullable Replica getReplica() {
+  @Override
+  public @Nullable Replica getReplica() {
     return replica;
   }
 
   /** Returns whether this broker holds, is obtaining or has held rows of the shard. */
-  boolean hasHistory() {
+  @Override
+  public boolean hasHistory() {
     return hasRows() || log.getHardState().getGeneration() > 0;
   }
 
@@ -150,19 +153,18 @@ final class LocalShard {
    *
    * @param inherited what the child would have inherited; not EMPTY
    */
-  void recordSkippedSplit(
+  @Override
+  public void recordSkippedSplit(
       int childId, int leaderId, InitialVerification inherited, CheckpointBatch batch) {
     KeyRange range = getKnownRange();
     batch.put(
         MetadataKind.SKIPPED_SPLIT.createKey(childId), Records.toRouteRange(range).toByteString());
     host.metrics.skippedSplits.increment();
-    host.executeOnShardLoop(
-        childId,
-        leaderId,
-        childLoop -> childLoop.shards.getOrAddShard(childId).onSplitSkipped(inherited, range));
+    host.loops.skipSplit(childId, leaderId, inherited, range);
   }
 
-  void onSplitSkipped(InitialVerification inherited, KeyRange parentRange) {
+  @Override
+  public void onSplitSkipped(InitialVerification inherited, KeyRange parentRange) {
     if (hasRows()
         || log.getHardState().getRemoved()
         || (replica != null && replica.node.getVerification() != Verification.EMPTY)) {
@@ -188,7 +190,8 @@ final class LocalShard {
   }
 
   /** Replaces the replica by one without a log, whose rows a durable checkpoint describes. */
-  Replica startReplica(ShardCheckpoint checkpoint, Verification verification) {
+  @Override
+  public Replica startReplica(ShardCheckpoint checkpoint, Verification verification) {
     Replica started =
         createReplica(
             new Replica.InitialState(
@@ -208,7 +211,8 @@ final class LocalShard {
    *
    * @param range the shard's range at {@code minSnapshot}
    */
-  void replaceByTombstone(
+  @Override
+  public void replaceByTombstone(
       Replica current, SnapshotMetadata minSnapshot, KeyRange range, CheckpointBatch batch) {
     Verification verification = current.node.getVerificationAt(minSnapshot.getIndex() + 1);
     ByteString skippedKey = MetadataKind.SKIPPED_SPLIT.createKey(shardId);
@@ -351,17 +355,6 @@ final class LocalShard {
     }
   }
 
-  void sendMessage(int receiverId, PeerMessage.Builder message) {
-    loop.getOwner()
-        .sendMessage(receiverId, new ShardMessage.Control(message.setShardId(shardId).build()));
-  }
-
-  /** A learner is promoted once it reports its verification, so a restart must not undo that. */
-  void sendMessage(int receiverId, RaftMessage message) {
-    RaftMessage sent = log.hasStoredLoss() ? message.withVerification(Verification.EMPTY) : message;
-    loop.getOwner().sendMessage(receiverId, new ShardMessage.Raft(shardId, sent));
-  }
-
   void onTick() {
     snapshotReceiver.onTick();
     if (replica != null) {
@@ -399,7 +392,7 @@ final class LocalShard {
     state.raftState().replayTerm(log.getHardState().getTerm());
     state.raftState().replayTombstone(log.getHardState().getTombstone());
     boolean hasLostData = log.hasLoss() && verification != Verification.VERIFIED;
-    replica = new Replica(this, state, hasLostData ? Verification.EMPTY : verification, claim);
+    replica = new Replica(io, state, hasLostData ? Verification.EMPTY : verification, claim);
     return replica;
   }
 }

@@ -108,4 +108,17 @@ final class LogArchive {
             ? Math.max(termBaseIndex, lastLeaderIndex)
             : termBaseIndex);
   }
+
+  /**
+   * Returns the lowest WAL position that a peer may need. An unavailable shard retains its whole
+   * log: it waits for an absent peer, and would otherwise also wait for that peer's snapshot.
+   */
+  long getUnreplicatedPosition() {
+    if (!node.isGroupAvailable()) {
+      return positions.getPositionAfter(node.getBaseIndex());
+    }
+    return node.getRole() == Role.LEADER
+        ? positions.getPositionAfter(node.getReplicatedIndex())
+        : EntryPositions.NO_POSITION;
+  }
 }

@@ -39,17 +39,16 @@ final class LoopBalancer {
 
   private final List<ReplicaLoop> loops;
   private final EventLoop eventLoop;
-  private final ShardLoops shardLoops;
+  private final ReplicaLoops replicaLoops;
   private final ShardDirectory directory;
   private final int tickMs;
   private final LoopPlanner planner = new LoopPlanner();
   private final Map<Integer, Sample> samplesByLoop = new TreeMap<>();
   private List<Sample> previousSamples = List.of();
 
-  LoopBalancer(
-      List<ReplicaLoop> loops, ShardLoops shardLoops, ShardDirectory directory, int tickMs) {
-    this.loops = loops;
-    this.shardLoops = shardLoops;
+  LoopBalancer(ReplicaLoops replicaLoops, ShardDirectory directory, int tickMs) {
+    loops = replicaLoops.getLoops();
+    this.replicaLoops = replicaLoops;
     this.directory = directory;
     this.tickMs = tickMs;
     eventLoop = loops.get(0).eventLoop;
@@ -63,7 +62,7 @@ final class LoopBalancer {
   }
 
   private void scheduleSampling(long tickCount) {
-    eventLoop.schedule(tickCount * tickMs, () -> shardLoops.executeOnAllLoops(this::sampleLoop));
+    eventLoop.schedule(tickCount * tickMs, () -> replicaLoops.executeOnAllLoops(this::sampleLoop));
   }
 
   /** Runs on {@code loop}. */
@@ -104,7 +103,7 @@ final class LoopBalancer {
       previousSamples = migrations.isEmpty() ? samples : List.of();
     }
     migrations.forEach(
-        migration -> shardLoops.migrateShard(migration.shardId(), migration.targetIndex()));
+        migration -> replicaLoops.migrateShard(migration.shardId(), migration.targetIndex()));
   }
 
   /** A shard that has served a second of its load stays, since measurements may have placed it. */

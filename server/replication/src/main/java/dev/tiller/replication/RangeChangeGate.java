@@ -100,8 +100,9 @@ final class RangeChangeGate implements Predicate<Entry> {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed task halts the broker.
   private void removeRetiredReplicas(Merge merge) {
-    RetiredReplicas.removeReplicas(
-            loop.host.loops, shardId, getAbsorbedRange(merge), merge.rangeVersion())
+    loop.host
+        .loops
+        .removeRetiredReplicas(shardId, getAbsorbedRange(merge), merge.rangeVersion())
         .thenAccept(
             hasNewerReplica -> {
               long releaseCount = directory.getReleaseCount();

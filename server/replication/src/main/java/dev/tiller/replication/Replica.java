@@ -1,6 +1,5 @@
 package dev.tiller.replication;
 
-import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.Membership;
@@ -38,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * the shard's service. Whoever gives the node an input calls {@link #advance} afterwards. Owned by
  * the shard's loop.
  */
-final class Replica {
+final class Replica implements LoopIo.FlushListener {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
   /**
@@ -53,7 +52,7 @@ final class Replica {
       BufferStack buffers,
       RecoveredState raftState) {}
 
-  final LocalShard shard;
+  final ShardIo shard;
   final RaftNode node;
   final ReplicaRows rows;
   final SnapshotSenders snapshotSenders;
@@ -67,20 +66,20 @@ final class Replica {
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;
   private final LeaderTracker leaderTracker;
+  private final RoutePublisher routePublisher;
   private final ShardLoop loop;
   private final HostContext host;
   private final EntryPositions positions;
   private final LongConsumer releaseHandler = this::onEntryReleased;
   private @Nullable LeaderRowStore session;
-  private @Nullable Membership publishedMembership;
-  private int publishedLeaderId;
+
   private long unreportedWriteSequence;
   private long pastOperationCount;
   private long restartTerm;
   private long restartIndex;
   private boolean isClosed;
 
-  Replica(LocalShard shard, InitialState state, Verification verification, ProcessClaim claim) {
+  Replica(ShardIo shard, InitialState state, Verification verification, ProcessClaim claim) {
     this.shard = shard;
     loop = shard.loop;
     host = loop.host;
@@ -98,14 +97,15 @@ final class Replica {
     positions.truncateAfter(node.getLastIndex());
     logArchive = new LogArchive(node, positions, host.storage.getWal());
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
-    snapshotSenders = new SnapshotSenders(this);
-    splitDriver = new SplitDriver(this);
+    snapshotSenders =
+        new SnapshotSenders(shard, node, rows, this::isBeingRepaired, this::onUnreadableRows);
     rangeChangeGate =
         new RangeChangeGate(shard.shardId, rows, loop, this::advanceIfOpen, this::onOvertaken);
-    deferredAppends = new DeferredAppends(this);
+    deferredAppends = new DeferredAppends(shard, node, rows, this::getSession);
     leaderTracker =
         new LeaderTracker(
             node, shard.shardId, loop.eventLoop, host.environment.leaderChangeListener());
+    routePublisher = new RoutePublisher(shard.shardId, node, rows, host.directory);
     catchUpLimiter = new CatchUpLimiter(node, host.disk, host.settings);
     int electionTicks = host.settings.raft().electionTicks();
     followerRepairs =
@@ -114,6 +114,8 @@ final class Replica {
             electionTicks,
             onIntact -> rows.verifyStoredRows(onIntact, this::onUnreadableRows));
     membershipDriver = new MembershipDriver(node, loop.getBrokerId(), followerRepairs::isDamaged);
+    splitDriver =
+        new SplitDriver(shard, node, rows, membershipDriver, snapshotSenders, this::getSession);
     demotionDriver =
         new DemotionDriver(
             shard.shardId,
@@ -197,6 +199,10 @@ final class Replica {
   boolean hasDamagedRows() {
     return repair.isDamaged()
         || (rows.isPresent() && host.storage.getStore().hasUnreadableRows(rows.getRange()));
+  }
+
+  private boolean isBeingRepaired() {
+    return repair.isDamaged();
   }
 
   boolean isOnlyVoter() {
@@ -371,14 +377,20 @@ final class Replica {
     host.directory.setDamaged(shard.shardId, !isClosed && hasDamagedRows());
   }
 
-  /** Notes a durable write; returns true if it is the first since {@link #reportFlush}. */
-  boolean recordFlush(long writeSequence) {
+  @Override
+  public int getShardId() {
+    return shard.shardId;
+  }
+
+  @Override
+  public boolean recordFlush(long writeSequence) {
     boolean isFirst = unreportedWriteSequence == 0;
     unreportedWriteSequence = writeSequence;
     return isFirst;
   }
 
-  void reportFlush() {
+  @Override
+  public void reportFlush() {
     if (!isClosed) {
       node.onFlushed(unreportedWriteSequence);
       unreportedWriteSequence = 0;
@@ -406,7 +418,7 @@ final class Replica {
     if (session != null && (session.getTerm() != servingTerm || session.hasEnded())) {
       stopSession();
     }
-    publishRoute();
+    routePublisher.publishRoute(membershipDriver.getProbableLeaderId());
     if (session != null) {
       session.proposeBatches();
     } else if (servingTerm != 0) {
@@ -415,21 +427,16 @@ final class Replica {
       // A session finds only its own entries by key.
       rows.committedEntries.applyEntries();
       rows.committedEntries.discardEntries();
-      session = new LeaderRowStore(this, servingTerm);
+      session =
+          new LeaderRowStore(
+              shard,
+              node,
+              rows,
+              membershipDriver,
+              rangeChangeGate,
+              this::onUnreadableRows,
+              servingTerm);
     }
-  }
-
-  /**
-   * Returns the lowest WAL position that a peer may need. An unavailable shard retains its whole
-   * log: it waits for an absent peer, and would otherwise also wait for that peer's snapshot.
-   */
-  long getUnreplicatedPosition() {
-    if (!node.isGroupAvailable()) {
-      return positions.getPositionAfter(node.getBaseIndex());
-    }
-    return node.getRole() == Role.LEADER
-        ? positions.getPositionAfter(node.getReplicatedIndex())
-        : EntryPositions.NO_POSITION;
   }
 
   /** Includes the batches that wait to be proposed. */
@@ -497,14 +504,14 @@ final class Replica {
       stopSession();
       snapshotSenders.abortTransfers();
       rows.applyMerge(merge);
-      publishedMembership = null;
+      routePublisher.onRangeChanged();
     } else if (change instanceof Split split) {
       Runnable onChildrenStarted = session == null ? () -> {} : session.takeSplitCallback(split);
       stopSession();
       rows.applySplit(split, onChildrenStarted);
       // Followers create the child only when they learn the commit index.
       node.sendHeartbeats();
-      publishedMembership = null;
+      routePublisher.onRangeChanged();
     }
   }
 
@@ -522,30 +529,9 @@ final class Replica {
       deferredAppends.stopDeferring();
       pastOperationCount += stopped.getOperationCount();
       // The failures that stopping causes carry the leader hint.
-      publishRoute();
+      routePublisher.publishRoute(membershipDriver.getProbableLeaderId());
       stopped.stop();
     }
-  }
-
-  @SuppressWarnings("ReferenceEquality") // The node keeps one instance per membership.
-  private void publishRoute() {
-    Membership membership = node.getMembership();
-    int leaderId = membershipDriver.getProbableLeaderId();
-    if (membership == publishedMembership && leaderId == publishedLeaderId) {
-      return;
-    }
-    publishedMembership = membership;
-    publishedLeaderId = leaderId;
-    ShardRoute route =
-        ShardRoute.newBuilder()
-            .setShardId(shard.shardId)
-            .setStartKey(rows.getRange().start())
-            .setEndKey(rows.getRange().end())
-            .setRangeVersion(rows.getRangeVersion())
-            .addAllReplicaIds(membership.getVotersList())
-            .setLeaderId(leaderId)
-            .build();
-    host.directory.publishRoute(shard.shardId, leaderId, rows.isPresent() ? route : null);
   }
 
   private final class NodeHost implements RaftHost {

@@ -2,6 +2,7 @@ package dev.tiller.replication;
 
 import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.raft.Memberships;
+import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.replication.store.Records;
@@ -15,7 +16,9 @@ import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.shard.replica.SplitResult;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.function.Predicate;
 /** Carries the control agent's commands to the loops of their shards. Thread-safe. */
 final class ReplicaCommands implements ReplicaManager {
   private final HostContext host;
+  private final ReplicaLoops loops;
   private final LocalRecords localRecords;
 
   /** The shards of each loop, until the start hands them over. */
@@ -35,10 +39,11 @@ final class ReplicaCommands implements ReplicaManager {
 
   private volatile boolean isStarted;
 
-  ReplicaCommands(HostContext host, LocalRecords localRecords, List<RecoveredShard> shards) {
+  ReplicaCommands(ReplicaLoops loops, LocalRecords localRecords, List<RecoveredShard> shards) {
     this.localRecords = localRecords;
-    this.host = host;
-    host.loops.forEach(loop -> recoveredShards.add(new ArrayList<>()));
+    this.loops = loops;
+    host = loops.host;
+    loops.getLoops().forEach(loop -> recoveredShards.add(new ArrayList<>()));
     for (RecoveredShard shard : shards) {
       ShardCheckpoint checkpoint = shard.getCheckpoint();
       int leaderId = checkpoint == null ? 0 : checkpoint.getLeaderId();
@@ -61,12 +66,12 @@ final class ReplicaCommands implements ReplicaManager {
     if (isStarted) {
       throw new IllegalStateException("the replicas have already been started");
     }
-    for (ReplicaLoop loop : host.loops) {
+    for (ReplicaLoop loop : loops.getLoops()) {
       List<RecoveredShard> shards = recoveredShards.remove(0);
       loop.eventLoop.execute(() -> loop.start(brokerId, shards));
     }
     isStarted = true;
-    host.startBackgroundTasks(localRecords);
+    startBackgroundTasks();
   }
 
   @Override
@@ -77,7 +82,7 @@ final class ReplicaCommands implements ReplicaManager {
     CheckpointBatch batch = new CheckpointBatch();
     initialRows.forEach(row -> batch.put(RowKeys.encodeKey(row.key()), row.value()));
     CompletableFuture<Void> result = new CompletableFuture<>();
-    host.executeOnShardLoop(
+    loops.executeOnShardLoop(
         shardId,
         checkpoint.getLeaderId(),
         loop -> bootstrapShard(loop.shards.getOrAddShard(shardId), checkpoint, batch, result));
@@ -88,15 +93,15 @@ final class ReplicaCommands implements ReplicaManager {
   public CompletableFuture<List<ReplicaStatus>> listReplicas() {
     List<CompletableFuture<List<ReplicaStatus>>> statusesByLoop = new ArrayList<>();
     CompletableFuture<List<ReplicaStatus>> result = CompletableFuture.completedFuture(List.of());
-    while (statusesByLoop.size() < host.loops.size()) {
+    while (statusesByLoop.size() < loops.getLoops().size()) {
       CompletableFuture<List<ReplicaStatus>> statuses = new CompletableFuture<>();
       statusesByLoop.add(statuses);
       result = result.thenCombine(statuses, ReplicaCommands::mergeStatuses);
     }
-    host.shardLoops.executeOnAllLoops(
+    loops.executeOnAllLoops(
         loop ->
             statusesByLoop
-                .get(host.loops.indexOf(loop))
+                .get(loop.io.loopIndex)
                 .complete(
                     loop.shards.listReplicas().stream()
                         .map(ReplicaStatuses::describeReplica)
@@ -134,7 +139,7 @@ final class ReplicaCommands implements ReplicaManager {
   public CompletableFuture<Boolean> removeReplica(
       int shardId, long membershipIndex, Map<Integer, Long> memberStartKeys) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    host.shardLoops.executeWithoutAssigning(
+    loops.executeWithoutAssigning(
         shardId,
         loop -> {
           LocalShard shard = loop.shards.findShard(shardId);
@@ -155,12 +160,12 @@ final class ReplicaCommands implements ReplicaManager {
 
   @Override
   public long getFlushDelayMs() {
-    return host.loops.stream().mapToLong(ReplicaLoop::getFlushDelayMs).max().orElse(0);
+    return loops.getLoops().stream().mapToLong(ReplicaLoop::getFlushDelayMs).max().orElse(0);
   }
 
   @Override
   public List<LoopTimes> listLoopTimes() {
-    return host.loops.stream().map(loop -> loop.waits.getLoopTimes()).toList();
+    return loops.getLoops().stream().map(loop -> loop.io.waits.getLoopTimes()).toList();
   }
 
   @Override
@@ -193,6 +198,37 @@ final class ReplicaCommands implements ReplicaManager {
     return host.disk.getBytesAboveReserve();
   }
 
+  /** Starts the periodic tasks, after every loop's start has been queued. */
+  private void startBackgroundTasks() {
+    host.checkpoints.start();
+    new LoopBalancer(loops, host.directory, host.settings.tickMs()).start();
+    EventLoop eventLoop = host.environment.loops().get(0);
+    new StoreScrubber(host.settings.scrub(), host.storage, localRecords, host.metrics, eventLoop)
+        .resumePass();
+    new StoreRepairer(
+            host.settings,
+            host.storage,
+            host.disk,
+            host.snapshotThrottle,
+            host.metrics,
+            eventLoop,
+            this::onUnreadableShard)
+        .scheduleCheck();
+  }
+
+  private void onUnreadableShard(int shardId, CorruptionException damage) {
+    loops.executeOnShardLoop(
+        shardId,
+        RaftNode.NO_REPLICA,
+        loop -> {
+          Replica replica = loop.shards.findReplica(shardId);
+          // An only replica keeps serving the rows that it can read.
+          if (replica != null && !replica.isOnlyVoter()) {
+            replica.onUnreadableRows(damage);
+          }
+        });
+  }
+
   private void bootstrapShard(
       LocalShard shard,
       ShardCheckpoint checkpoint,
@@ -216,7 +252,7 @@ final class ReplicaCommands implements ReplicaManager {
   private <T> CompletableFuture<T> startCommand(
       int shardId, T resultWithoutReplica, BiConsumer<Replica, CompletableFuture<T>> command) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    host.shardLoops.executeWithoutAssigning(
+    loops.executeWithoutAssigning(
         shardId,
         loop -> {
           Replica replica = loop.shards.findReplica(shardId);

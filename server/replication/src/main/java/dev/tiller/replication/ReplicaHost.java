@@ -25,14 +25,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaHost implements AutoCloseable {
   private final HostContext host;
+  private final ReplicaLoops loops;
   private final ReplicaCommands commands;
   private final LocalRecords localRecords;
 
   private ReplicaHost(HostEnvironment environment, Recovery.Result recovered) {
-    host = new HostContext(environment, recovered);
+    loops = new ReplicaLoops(environment, recovered);
+    host = loops.host;
 
     localRecords = new StoredLocalRecords(host.storage.getWriter(), recovered.localRecords());
-    commands = new ReplicaCommands(host, localRecords, recovered.shards());
+    commands = new ReplicaCommands(loops, localRecords, recovered.shards());
     // A broker writes local records before its replicas start.
     host.disk.startMonitoring(environment.loops().get(0), host.settings.tickMs());
   }
@@ -61,7 +63,7 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   public ReplicaStaging getReplicaStaging() {
-    return new StagedReplicas(host);
+    return new StagedReplicas(loops);
   }
 
   public CutSource getCutSource() {
@@ -86,12 +88,12 @@ public final class ReplicaHost implements AutoCloseable {
    * restarts its service. Does nothing if the replica has no rows, is damaged or is splitting.
    */
   public void migrateShard(int shardId, int loopIndex) {
-    host.shardLoops.migrateShard(shardId, loopIndex);
+    loops.migrateShard(shardId, loopIndex);
   }
 
   /** Returns the loop that most messages from a peer's loop are for. */
   public EventLoop getReceivingLoop(int sourceLoopIndex) {
-    return host.loops.get(Math.floorMod(sourceLoopIndex, host.loops.size())).eventLoop;
+    return loops.getLoops().get(Math.floorMod(sourceLoopIndex, loops.getLoops().size())).eventLoop;
   }
 
   /**
@@ -117,7 +119,7 @@ public final class ReplicaHost implements AutoCloseable {
 
   /** Returns whether the replicas run and each one is verified, has a leader and is caught up. */
   public boolean isReady() {
-    return host.loops.stream().allMatch(ReplicaLoop::isReady);
+    return loops.getLoops().stream().allMatch(ReplicaLoop::isReady);
   }
 
   /**
@@ -192,14 +194,14 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   private void runOnReplicas(Consumer<Replica> action) {
-    host.shardLoops.executeOnAllLoops(loop -> loop.shards.listReplicas().forEach(action));
+    loops.executeOnAllLoops(loop -> loop.shards.listReplicas().forEach(action));
   }
 
   private ReplicaLoop getReplicaLoop(int shardId) {
-    return host.loops.get(host.directory.getLoopIndex(shardId));
+    return loops.getLoops().get(host.directory.getLoopIndex(shardId));
   }
 
   private ReplicaLoop assignLoop(ShardMessage message, int senderId) {
-    return host.loops.get(host.directory.assignLoop(message.shardId(), senderId));
+    return loops.getLoops().get(host.directory.assignLoop(message.shardId(), senderId));
   }
 }

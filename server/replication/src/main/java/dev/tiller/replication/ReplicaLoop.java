@@ -7,57 +7,32 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.peer.PeerFrame;
 import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.recovery.RecoveredShard;
-import dev.tiller.replication.rows.PageScan;
-import dev.tiller.shard.RowKey;
-import dev.tiller.shard.RowStore.ReadCallback;
-import dev.tiller.shard.ScanResult;
-import dev.tiller.storage.CorruptionException;
-import dev.tiller.storage.wal.WalAppender;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.MalformedBufferException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 
 /**
- * Drives the replicas of one event loop: ticks them, reports WAL flushes to them, and ends each
- * iteration by sealing their batches and sending their reads and messages together. Owned by that
- * loop unless a method says otherwise.
+ * Drives the replicas of one event loop: ticks them, gives them their peers' messages, and
+ * summarizes their state for other threads. Owned by that loop unless a method says otherwise.
  */
 final class ReplicaLoop {
-  record PendingWrite(
-      long position, Replica replica, long writeSequence, long tick, long startMs) {}
-
   /** A replica between two loops, with its writes that are not yet reported as durable. */
-  record DetachedReplica(Replica replica, List<PendingWrite> writes) {}
+  record DetachedReplica(LocalShard shard, Replica replica, List<LoopIo.PendingWrite> writes) {}
 
   /** The interval at which a loop transfers its leaderships while the store is stalled. */
   private static final int STALL_TRANSFER_INTERVAL_MS = 5000;
 
-  final HostContext host;
+  final LoopIo io;
   final EventLoop eventLoop;
-  final RandomGenerator random;
-  final WalAppender appender;
   final ShardTable shards;
-  final DrainLimits drainLimits;
-  final WaitSampler waits;
 
-  private final PeerSendQueue outbox;
-  private final ReadBatcher reads;
-  private final ReadStallDetector readStalls;
+  private final HostContext host;
+  private final ShardLoops shardLoops;
+
+  /** All loops of the broker, by index. */
+  private final List<ReplicaLoop> loops;
+
   private final StarvationDetector starvation;
-  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
-  private final List<Replica> flushedReplicas = new ArrayList<>();
-  private final ArrayDeque<LeaderRowStore> unsealedSessions = new ArrayDeque<>();
-
-  private final Runnable flushTask = this::flushIteration;
-  private boolean isFlushScheduled;
-  private int brokerId;
-  private long tickCount;
   private long stallIntervalCount;
   private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
   private volatile long archivePosition = EntryPositions.NO_POSITION;
@@ -65,35 +40,24 @@ final class ReplicaLoop {
   private volatile boolean hasAbsentPeer = true;
   private volatile int replicaCount;
   private volatile long flushDelayMs;
-  private volatile long readStallMs;
+
   private volatile long unappliedBytes;
 
-  ReplicaLoop(HostContext host, int loopIndex, RandomGenerator random) {
-    this.host = host;
-    this.random = random;
-    eventLoop = host.environment.loops().get(loopIndex);
-    appender = host.storage.getWal().newAppender(eventLoop, position -> reportFlushes());
-    shards = new ShardTable(this);
-    waits = new WaitSampler(eventLoop, host.waitLog);
-    drainLimits = new DrainLimits(host.settings.raft().electionTicks());
-    outbox = new PeerSendQueue(host, loopIndex);
+  ReplicaLoop(LoopIo io, ShardLoops shardLoops, List<ReplicaLoop> loops) {
+    this.io = io;
+    this.shardLoops = shardLoops;
+    this.loops = loops;
+    host = io.host;
+    eventLoop = io.eventLoop;
+    shards = new ShardTable(host, shardLoops);
     starvation = new StarvationDetector(host.settings.tickMs(), eventLoop.getMonotonicMs());
-    readStalls = new ReadStallDetector(host.settings.tickMs(), host.readGraceDeadlineMs);
-    reads =
-        new ReadBatcher(
-            (keys, callback, onDamage) ->
-                submitRead(() -> host.storage.getStore().multiGet(keys), callback, onDamage));
   }
 
-  void start(int localBrokerId, List<RecoveredShard> recoveredShards) {
-    brokerId = localBrokerId;
+  void start(int brokerId, List<RecoveredShard> recoveredShards) {
+    io.setBrokerId(brokerId);
     recoveredShards.forEach(shards::addRecoveredShard);
     startWaitSampling();
     onTick();
-  }
-
-  int getBrokerId() {
-    return brokerId;
   }
 
   /** Returns the lowest WAL position that a peer may need. Callable from any thread. */
@@ -130,7 +94,7 @@ final class ReplicaLoop {
   }
 
   private long getStoreStallMs() {
-    return Math.max(readStallMs, host.checkpoints.getStallMs());
+    return Math.max(io.getReadStallMs(), host.checkpoints.getStallMs());
   }
 
   /**
@@ -141,121 +105,51 @@ final class ReplicaLoop {
     return hasAbsentPeer;
   }
 
-  void sendMessage(int receiverId, ShardMessage message) {
-    outbox.addMessage(receiverId, message);
-    scheduleFlush();
-  }
-
-  void readRow(RowKey key, ReadCallback callback, Consumer<CorruptionException> onDamage) {
-    reads.addRead(key, callback, onDamage);
-    scheduleFlush();
-  }
-
-  /** Drops the waiting reads that {@link #readRow} received with {@code onDamage}. */
-  void cancelReads(Consumer<CorruptionException> onDamage) {
-    reads.cancelReads(onDamage);
-  }
-
-  void submitScan(
-      PageScan scan, Consumer<ScanResult> callback, Consumer<CorruptionException> onDamage) {
-    Runnable onProgress = readStalls.createProgressListener();
-    submitRead(
-        () ->
-            scan.readPage(
-                host.storage.getStore(), host.storage.getStore().getValueReader(), onProgress),
-        callback,
-        onDamage);
-  }
-
-  /** Runs a leader's {@code read} off the loop. If it hangs, the loop transfers its leaderships. */
-  private <T> void submitRead(
-      Supplier<T> read, Consumer<T> callback, Consumer<CorruptionException> onDamage) {
-    long submissionTick = readStalls.recordSubmission();
-    host.storage.submitRead(
-        read,
-        eventLoop,
-        result -> {
-          readStalls.recordCompletion(submissionTick, eventLoop.getMonotonicMs());
-          callback.accept(result);
-        },
-        damage -> {
-          readStalls.recordCompletion(submissionTick, eventLoop.getMonotonicMs());
-          onDamage.accept(damage);
-        });
-  }
-
-  void scheduleSeal(LeaderRowStore session) {
-    unsealedSessions.add(session);
-    scheduleFlush();
-  }
-
-  /**
-   * Reports {@code writeSequence} to {@code replica} once the record at the position is durable.
-   */
-  void trackWrite(long position, Replica replica, long writeSequence) {
-    pendingWrites.add(
-        new PendingWrite(position, replica, writeSequence, tickCount, eventLoop.getMonotonicMs()));
-  }
-
   /** Ends this loop's ownership of a replica whose service is stopped. */
   DetachedReplica detachReplica(Replica replica) {
-    shards.detachShard(replica.shard);
-    outbox.sendFrames();
-    List<PendingWrite> writes =
-        pendingWrites.stream().filter(write -> write.replica().shard == replica.shard).toList();
-    pendingWrites.removeIf(write -> write.replica().shard == replica.shard);
-    replica.shard.loop.clearOwner();
-    return new DetachedReplica(replica, writes);
+    LocalShard shard = shards.detachShard(replica.shard.shardId);
+    List<LoopIo.PendingWrite> writes = io.detachWrites(shard.shardId);
+    shard.loop.clearOwner();
+    return new DetachedReplica(shard, replica, writes);
   }
 
   /** The replica's pending writes are reported with this loop's next flush or tick. */
   void attachReplica(DetachedReplica detached) {
     Replica replica = detached.replica();
-    replica.shard.loop.setOwner(this);
-    shards.attachShard(replica.shard);
-    List<PendingWrite> writes = new ArrayList<>(pendingWrites);
-    for (PendingWrite write : detached.writes()) {
-      writes.add(
-          new PendingWrite(
-              write.position(),
-              write.replica(),
-              write.writeSequence(),
-              tickCount,
-              write.startMs()));
-    }
-    writes.sort(Comparator.comparingLong(PendingWrite::position));
-    pendingWrites.clear();
-    pendingWrites.addAll(writes);
+    replica.shard.loop.setOwner(io);
+    shards.attachShard(detached.shard());
+    io.attachWrites(detached.writes());
     unreplicatedPosition =
         Math.min(
             unreplicatedPosition,
             Math.min(
-                replica.getUnreplicatedPosition(), replica.snapshotSenders.getNeededPosition()));
+                replica.logArchive.getUnreplicatedPosition(),
+                replica.snapshotSenders.getNeededPosition()));
     archivePosition = Math.min(archivePosition, replica.logArchive.findNeededPosition());
-    reportFlushes();
+    io.reportFlushes();
     replica.advance();
   }
 
   /** Continues what {@link BackPressure#shouldPauseReplication} has paused. */
   void resumeReplication() {
-    reportFlushes();
+    io.reportFlushes();
     shards.listReplicas().forEach(Replica::advance);
   }
 
   void onPeerMessages(int senderId, List<ShardMessage> messages, PeerFrame frame) {
-    if (brokerId == 0) {
+    if (io.getBrokerId() == 0) {
       // A frame can be read on this loop between the host's start and this loop's start task.
       return;
     }
-    if (drainLimits.recordReport(senderId, frame.drainBytesPerMs(), frame.reserve())) {
+    if (io.drainLimits.recordReport(senderId, frame.drainBytesPerMs(), frame.reserve())) {
       shards.listReplicas().forEach(Replica::updateDiskLimits);
     }
     for (int index = 0; index < messages.size(); index++) {
       ShardMessage message = messages.get(index);
       LocalShard shard = shards.findShard(message.shardId());
       if (shard == null) {
-        ShardLoop shardLoop = host.shardLoops.getOrAddLoop(message.shardId(), senderId);
-        if (!shardLoop.isOwnedBy(this)) {
+        ShardLoop shardLoop = shardLoops.getOrAddLoop(message.shardId(), senderId);
+        if (!shardLoop.isOwnedBy(io)) {
           forwardMessage(senderId, message, frame, shardLoop);
           continue;
         }
@@ -276,14 +170,14 @@ final class ReplicaLoop {
   }
 
   /** Passes on a message whose shard has migrated since the message was dispatched. */
-  private static void forwardMessage(
+  private void forwardMessage(
       int senderId, ShardMessage message, PeerFrame frame, ShardLoop shardLoop) {
     if (message instanceof ShardMessage.Raft raft) {
       raft.message().retainPayloads();
     }
     shardLoop.executeOnOwner(
         owner -> {
-          owner.onPeerMessages(senderId, List.of(message), frame);
+          loops.get(owner.loopIndex).onPeerMessages(senderId, List.of(message), frame);
           if (message instanceof ShardMessage.Raft raft) {
             raft.message().releasePayloads();
           }
@@ -291,33 +185,16 @@ final class ReplicaLoop {
   }
 
   private void startWaitSampling() {
-    WaitProbes probes = waits.openProbes(WaitSampler.NO_SHARD);
-    probes.addProbe(Wait.Stage.FLUSH, this::getFlushStartMs);
-    probes.addCondition(Wait.Stage.WRITE_BUFFER, host.backPressure::shouldRefuseSends);
-    probes.addProbe(Wait.Stage.READ, () -> reads.sampleStartMs(eventLoop.getMonotonicMs()));
-    probes.addProbe(Wait.Stage.READ, this::getReadStallStartMs);
-    ElectionProbe elections = new ElectionProbe(waits, host.settings);
-    probes.addTask(nowMs -> elections.pollReplicas(shards.listReplicas(), brokerId, nowMs));
-    waits.startSampling(Wait.Stage.LOOP);
-  }
-
-  private long getReadStallStartMs() {
-    return readStallMs == 0 ? WaitSampler.NOT_WAITING : eventLoop.getMonotonicMs() - readStallMs;
-  }
-
-  private long getFlushStartMs() {
-    PendingWrite write = pendingWrites.peekFirst();
-    return write == null || write.position() < host.storage.getWal().getDurablePosition()
-        ? WaitSampler.NOT_WAITING
-        : write.startMs();
+    WaitProbes probes = io.waits.openProbes(WaitSampler.NO_SHARD);
+    io.addProbes(probes);
+    ElectionProbe elections = new ElectionProbe(io.waits, host.settings);
+    probes.addTask(nowMs -> elections.pollReplicas(shards.listReplicas(), io.getBrokerId(), nowMs));
+    io.waits.startSampling(Wait.Stage.LOOP);
   }
 
   private void onTick() {
-    tickCount++;
-    drainLimits.onTick();
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
-    reportFlushes();
-    readStallMs = readStalls.recordTick(eventLoop.getMonotonicMs());
+    io.onTick();
     long previousIntervalCount = stallIntervalCount;
     stallIntervalCount = getStoreStallMs() / STALL_TRANSFER_INTERVAL_MS;
     if (starvation.recordTick(eventLoop.getMonotonicMs())
@@ -332,7 +209,7 @@ final class ReplicaLoop {
     List<Replica> replicas = shards.listReplicas();
     replicaCount = replicas.size();
     for (Replica replica : replicas) {
-      position = Math.min(position, replica.getUnreplicatedPosition());
+      position = Math.min(position, replica.logArchive.getUnreplicatedPosition());
       position = Math.min(position, replica.snapshotSenders.getNeededPosition());
       followerPosition = Math.min(followerPosition, replica.logArchive.findNeededPosition());
       areAllCaughtUp &= replica.isCaughtUp();
@@ -343,47 +220,6 @@ final class ReplicaLoop {
     unappliedBytes = replicas.stream().mapToLong(Replica::countUnappliedBytes).sum();
     isReady = areAllCaughtUp;
     hasAbsentPeer = isAnyPeerAbsent;
-    // A write that was made since the previous tick may be only microseconds old.
-    flushDelayMs =
-        pendingWrites.isEmpty()
-            ? 0
-            : Math.max(0, tickCount - 1 - pendingWrites.getFirst().tick()) * host.settings.tickMs();
-  }
-
-  /** Reports only each replica's last durable write, so that it sends one acknowledgement. */
-  private void reportFlushes() {
-    if (host.backPressure.shouldPauseReplication()) {
-      return;
-    }
-    long durablePosition = host.storage.getWal().getDurablePosition();
-    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().position() < durablePosition) {
-      PendingWrite write = pendingWrites.removeFirst();
-      if (write.replica().recordFlush(write.writeSequence())) {
-        flushedReplicas.add(write.replica());
-      }
-    }
-    for (int index = 0; index < flushedReplicas.size(); index++) {
-      flushedReplicas.get(index).reportFlush();
-    }
-    flushedReplicas.clear();
-  }
-
-  private void scheduleFlush() {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      eventLoop.execute(flushTask);
-    }
-  }
-
-  private void flushIteration() {
-    for (int count = unsealedSessions.size(); count > 0; count--) {
-      unsealedSessions.removeFirst().onIterationEnd();
-    }
-    isFlushScheduled = false;
-    reads.submitReads();
-    outbox.sendFrames();
-    if (!unsealedSessions.isEmpty()) {
-      scheduleFlush();
-    }
+    flushDelayMs = io.computeFlushDelayMs();
   }
 }

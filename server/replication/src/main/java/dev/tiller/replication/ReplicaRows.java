@@ -42,7 +42,7 @@ final class ReplicaRows {
 
   final BufferStack buffers;
   final CommittedEntryBuffer committedEntries;
-  private final LocalShard shard;
+  private final ShardIo shard;
   private final HostContext host;
   private final RaftNode node;
   private final List<SplitRecord> splits;
@@ -52,7 +52,7 @@ final class ReplicaRows {
   private long storedBytes;
   private long tickCount;
 
-  ReplicaRows(LocalShard shard, RaftNode node, ShardCheckpoint checkpoint, BufferStack buffers) {
+  ReplicaRows(ShardIo shard, RaftNode node, ShardCheckpoint checkpoint, BufferStack buffers) {
     this.shard = shard;
     this.node = node;
     this.buffers = buffers;
@@ -227,21 +227,14 @@ final class ReplicaRows {
     if (inherited.verification() == Verification.EMPTY) {
       batch.put(MetadataKind.EMPTY_REPLICA.createKey(childId), ByteString.EMPTY);
     }
-    return () ->
-        host.executeOnShardLoop(
-            childId,
-            leaderId,
-            loop -> {
-              loop.shards.getOrAddShard(childId).onCreated(child, inherited);
-              onStarted.run();
-            });
+    return () -> host.loops.startChild(childId, child, inherited, onStarted);
   }
 
   private void releaseBuffer(WriteBuffer frozen) {
     boolean wasPaused = host.backPressure.shouldPauseReplication();
     buffers.releaseBuffer(frozen);
     if (wasPaused && !host.backPressure.shouldPauseReplication()) {
-      host.loops.forEach(loop -> loop.eventLoop.execute(loop::resumeReplication));
+      host.loops.resumeReplication();
     }
   }
 

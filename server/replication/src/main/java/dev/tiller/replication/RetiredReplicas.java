@@ -15,8 +15,7 @@ final class RetiredReplicas {
    * retired. One that reaches beyond it has missed a split, and is left to the controller's
    * command, which names its living parts.
    *
-   * @param ownerId the shard that has {@code range} at {@code rangeVersion}
-   * @return whether a part of the range belongs to the replica of a later split of that shard
+   * @see HostLoops#removeRetiredReplicas
    */
   static CompletableFuture<Boolean> removeReplicas(
       List<ReplicaLoop> loops, int ownerId, KeyRange range, long rangeVersion) {
@@ -43,7 +42,9 @@ final class RetiredReplicas {
       if (replica.rows.getRangeVersion() >= rangeVersion) {
         hasNewerReplica = true;
       } else if (heldRange.end() <= range.end()) {
-        replica.shard.removeReplica(ReplicaManager.RETIRED_INDEX, Map.of());
+        loop.shards
+            .getOrAddShard(replica.shard.shardId)
+            .removeReplica(ReplicaManager.RETIRED_INDEX, Map.of());
       }
     }
     return hasNewerReplica;

@@ -10,8 +10,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's serial executor. Its tasks run in order on the {@link ReplicaLoop} that owns the
- * shard at that time, so callbacks and timers follow the shard to another loop. Thread-safe.
+ * One shard's serial executor. Its tasks run in order on the loop that owns the shard at that time,
+ * so callbacks and timers follow the shard to another loop. Thread-safe.
  */
 final class ShardLoop {
   final HostContext host;
@@ -27,24 +27,24 @@ final class ShardLoop {
   private volatile EventLoop lastOwnerLoop;
 
   /** Null between {@link #clearOwner} and {@link #setOwner}, while tasks only accumulate. */
-  private volatile @Nullable ReplicaLoop owner;
+  private volatile @Nullable LoopIo owner;
 
-  ShardLoop(ReplicaLoop owner) {
+  ShardLoop(LoopIo owner) {
     host = owner.host;
     lastOwnerLoop = owner.eventLoop;
     this.owner = owner;
   }
 
   /** Call it only on the owner. */
-  ReplicaLoop getOwner() {
+  LoopIo getOwner() {
     return requireNonNull(owner);
   }
 
-  void executeOnOwner(Consumer<ReplicaLoop> task) {
+  void executeOnOwner(Consumer<LoopIo> task) {
     addTask(() -> task.accept(getOwner()));
   }
 
-  boolean isOwnedBy(ReplicaLoop loop) {
+  boolean isOwnedBy(LoopIo loop) {
     return owner == loop;
   }
 
@@ -58,7 +58,7 @@ final class ShardLoop {
   }
 
   /** Call it on {@code newOwner}. */
-  synchronized void setOwner(ReplicaLoop newOwner) {
+  synchronized void setOwner(LoopIo newOwner) {
     lastOwnerLoop = newOwner.eventLoop;
     owner = newOwner;
     for (int taskCount = tasks.size(); taskCount > 0; taskCount--) {
@@ -77,14 +77,14 @@ final class ShardLoop {
   }
 
   private void scheduleNextTask() {
-    ReplicaLoop loop = owner;
+    LoopIo loop = owner;
     if (loop != null) {
       loop.eventLoop.execute(() -> runNextTask(loop));
     }
   }
 
   /** Does nothing on a former owner: {@link #setOwner} schedules each queued task again. */
-  private void runNextTask(ReplicaLoop loop) {
+  private void runNextTask(LoopIo loop) {
     Runnable task = isOwnedBy(loop) ? pollTask() : null;
     if (task != null) {
       task.run();

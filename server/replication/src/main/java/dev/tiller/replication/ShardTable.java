@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards that are assigned to one loop, including removed ones. Owned by that loop. */
 final class ShardTable {
-  private final ReplicaLoop loop;
+  private final HostContext host;
+  private final ShardLoops shardLoops;
   private final Int2ObjectLinkedOpenHashMap<LocalShard> shards =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  ShardTable(ReplicaLoop loop) {
-    this.loop = loop;
+  ShardTable(HostContext host, ShardLoops shardLoops) {
+    this.host = host;
+    this.shardLoops = shardLoops;
   }
 
   void addRecoveredShard(RecoveredShard recovered) {
@@ -65,7 +67,7 @@ final class ShardTable {
   UnappliedEntries writeCheckpoints(long relocationPosition) {
     CheckpointBatch hardStates = new CheckpointBatch();
     shards.values().forEach(shard -> shard.log.addHardState(hardStates));
-    loop.host.storage.getWriter().writeBatch(hardStates);
+    host.storage.getWriter().writeBatch(hardStates);
     UnappliedEntries total = UnappliedEntries.NONE;
     for (Replica replica : listReplicas()) {
       replica.rows.writeCheckpoint();
@@ -78,8 +80,8 @@ final class ShardTable {
     return total;
   }
 
-  void detachShard(LocalShard shard) {
-    shards.remove(shard.shardId);
+  LocalShard detachShard(int shardId) {
+    return shards.remove(shardId);
   }
 
   void attachShard(LocalShard shard) {
@@ -87,11 +89,11 @@ final class ShardTable {
   }
 
   private LocalShard addShard(int shardId, HardState hardState, EntryPositions positions) {
-    ShardLoop shardLoop = loop.host.shardLoops.getOrAddLoop(shardId, RaftNode.NO_REPLICA);
+    ShardLoop shardLoop = shardLoops.getOrAddLoop(shardId, RaftNode.NO_REPLICA);
     ShardLog log =
         new ShardLog(
             shardId,
-            loop.host.storage,
+            host.storage,
             () -> shardLoop.getOwner().appender,
             shardLoop.eventLoop,
             hardState,

@@ -35,6 +35,23 @@ import org.slf4j.LoggerFactory;
 final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
 
+  /** The shard whose replica a snapshot replaces. Its implementation documents the methods. */
+  interface Target {
+    @Nullable Replica getReplica();
+
+    boolean hasHistory();
+
+    void recordSkippedSplit(
+        int childId, int leaderId, InitialVerification inherited, CheckpointBatch batch);
+
+    void onSplitSkipped(InitialVerification inherited, KeyRange parentRange);
+
+    void replaceByTombstone(
+        Replica current, SnapshotMetadata minSnapshot, KeyRange range, CheckpointBatch batch);
+
+    Replica startReplica(ShardCheckpoint checkpoint, Verification verification);
+  }
+
   private static final class Transfer {
     final int senderId;
     final SnapshotOffer offer;
@@ -57,14 +74,16 @@ final class SnapshotReceiver {
     }
   }
 
-  private final LocalShard shard;
+  private final ShardIo shard;
+  private final Target target;
   private final HostContext host;
   private final EventLoop eventLoop;
   private final CheckpointWriter writer;
   private @Nullable Transfer transfer;
 
-  SnapshotReceiver(LocalShard shard) {
+  SnapshotReceiver(ShardIo shard, Target target) {
     this.shard = shard;
+    this.target = target;
     host = shard.loop.host;
     eventLoop = shard.loop.eventLoop;
     writer = host.storage.getWriter();
@@ -167,8 +186,8 @@ final class SnapshotReceiver {
       return false;
     }
     if (isUnrecordedPart(replica, range)) {
-      shard.onSplitSkipped(InitialVerification.UNVERIFIED, range);
-      replica = Objects.requireNonNull(shard.getReplica());
+      target.onSplitSkipped(InitialVerification.UNVERIFIED, range);
+      replica = Objects.requireNonNull(target.getReplica());
     }
     boolean hadLostData = replica.node.getVerification() == Verification.EMPTY;
     transfer = started;
@@ -177,7 +196,7 @@ final class SnapshotReceiver {
     batch.put(getPartialSnapshotKey(), offered.getRange().toByteString());
     replica.node.onSnapshotAccepted(offered.getApplied());
     recordSkippedSplits(offered, replica.node, batch);
-    shard.replaceByTombstone(replica, offered.getApplied(), range, batch);
+    target.replaceByTombstone(replica, offered.getApplied(), range, batch);
     if (replica.rows.isPresent() && range.end() < oldRange.end()) {
       if (!hadLostData) {
         host.directory.addSkippedRange(new KeyRange(range.end(), oldRange.end()));
@@ -191,7 +210,7 @@ final class SnapshotReceiver {
   private void removeRetiredReplicas(Transfer refused) {
     long rangeVersion = refused.offer.getCheckpoint().getRangeVersion();
     if (rangeVersion > 0) {
-      RetiredReplicas.removeReplicas(host.loops, shard.shardId, refused.range, rangeVersion);
+      host.loops.removeRetiredReplicas(shard.shardId, refused.range, rangeVersion);
     }
   }
 
@@ -200,7 +219,7 @@ final class SnapshotReceiver {
    * come first, and it must not then count as a lost disk.
    */
   private boolean isUnrecordedPart(Replica replica, KeyRange range) {
-    return !shard.hasHistory()
+    return !target.hasHistory()
         && replica.node.getVerification() == Verification.EMPTY
         && host.directory.isSkipped(range.start());
   }
@@ -216,10 +235,10 @@ final class SnapshotReceiver {
       for (int offset = 0; offset <= split.getExtraChildCount(); offset++) {
         int childId = split.getChildShardId() + offset;
         if (inherited.verification() != Verification.EMPTY) {
-          shard.recordSkippedSplit(childId, offered.getLeaderId(), inherited, batch);
+          target.recordSkippedSplit(childId, offered.getLeaderId(), inherited, batch);
         } else if (wasRemovedWithRows() && !host.exclusionIndexes.containsKey(childId)) {
           // A removal in stored format 2 did not record the splits that the replica had missed.
-          shard.recordSkippedSplit(
+          target.recordSkippedSplit(
               childId, offered.getLeaderId(), InitialVerification.UNVERIFIED, batch);
         }
       }
@@ -286,8 +305,8 @@ final class SnapshotReceiver {
     host.snapshotThrottle.receiverPermits.release();
     host.metrics.installedSnapshots.increment();
     long index = checkpoint.getApplied().getIndex();
-    RaftNode statelessNode = Objects.requireNonNull(shard.getReplica()).node;
-    shard.startReplica(checkpoint, statelessNode.getVerificationAt(index + 1));
+    RaftNode statelessNode = Objects.requireNonNull(target.getReplica()).node;
+    target.startReplica(checkpoint, statelessNode.getVerificationAt(index + 1));
     LOG.info(
         "Installed a snapshot of shard {} from broker {}: {} bytes in {} ms",
         shard.shardId,

@@ -1,14 +1,17 @@
 package dev.tiller.replication;
 
+import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.SnapshotChunk;
 import dev.tiller.replication.format.SnapshotOffer;
 import dev.tiller.replication.format.SnapshotReply;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +26,10 @@ final class SnapshotSender {
   /** Election timeouts without progress after which either side ends a transfer. */
   static final int TIMEOUT_COUNT = 5;
 
-  private final Replica replica;
+  private final ShardIo shard;
+  private final RaftNode node;
+  private final ReplicaRows rows;
+  private final Consumer<CorruptionException> onDamage;
   private final HostContext host;
   private final EventLoop eventLoop;
   private final int receiverId;
@@ -51,15 +57,24 @@ final class SnapshotSender {
   private int waitTicks;
   private boolean isClosed;
 
-  SnapshotSender(Replica replica, int receiverId, Runnable onClosed) {
-    this.replica = replica;
+  SnapshotSender(
+      ShardIo shard,
+      RaftNode node,
+      ReplicaRows rows,
+      Consumer<CorruptionException> onDamage,
+      int receiverId,
+      Runnable onClosed) {
+    this.shard = shard;
+    this.node = node;
+    this.rows = rows;
+    this.onDamage = onDamage;
     this.receiverId = receiverId;
     this.onClosed = onClosed;
-    host = replica.shard.loop.host;
-    eventLoop = replica.shard.loop.eventLoop;
-    transferId = replica.shard.loop.random.nextLong();
-    term = replica.node.getTerm();
-    range = replica.rows.getRange();
+    host = shard.loop.host;
+    eventLoop = shard.loop.eventLoop;
+    transferId = shard.loop.random.nextLong();
+    term = node.getTerm();
+    range = rows.getRange();
   }
 
   void sendOffer() {
@@ -67,9 +82,9 @@ final class SnapshotSender {
         SnapshotOffer.newBuilder()
             .setTransferId(transferId)
             .setTerm(term)
-            .setUrgent(!replica.node.isGroupAvailable())
-            .setBaseIndex(replica.node.getBaseIndex())
-            .setCheckpoint(replica.rows.describeState());
+            .setUrgent(!node.isGroupAvailable())
+            .setBaseIndex(node.getBaseIndex())
+            .setCheckpoint(rows.describeState());
     sendMessage(PeerMessage.newBuilder().setSnapshotOffer(offer));
   }
 
@@ -90,7 +105,7 @@ final class SnapshotSender {
       close();
     } else if (source != null) {
       fillWindow();
-    } else if (replica.rows.getRange().equals(range)) {
+    } else if (rows.getRange().equals(range)) {
       source = createSource();
       advanceState(source);
     } else {
@@ -102,16 +117,16 @@ final class SnapshotSender {
     fillWindow();
     if (delayedChunkCount > 0) {
       SnapshotChunk.Builder keepAlive = SnapshotChunk.newBuilder().setTransferId(transferId);
-      replica.shard.sendMessage(receiverId, PeerMessage.newBuilder().setSnapshotChunk(keepAlive));
+      shard.sendMessage(receiverId, PeerMessage.newBuilder().setSnapshotChunk(keepAlive));
     }
     int electionTicks = host.settings.raft().electionTicks();
     waitTicks = unacknowledgedMessages.isEmpty() ? 0 : waitTicks + 1;
-    boolean isOfferStale = acknowledgedSequence < 0 && replica.node.getTerm() != term;
+    boolean isOfferStale = acknowledgedSequence < 0 && node.getTerm() != term;
     if (isOfferStale || waitTicks >= TIMEOUT_COUNT * electionTicks) {
       close();
     } else if (waitTicks % electionTicks == 0) {
       // The receiver drops the chunks that follow a lost one.
-      unacknowledgedMessages.forEach(message -> replica.shard.sendMessage(receiverId, message));
+      unacknowledgedMessages.forEach(message -> shard.sendMessage(receiverId, message));
     }
   }
 
@@ -154,7 +169,7 @@ final class SnapshotSender {
     ReplicationSettings.Snapshots settings = host.settings.snapshots();
     long inflightChunks = readSequence - acknowledgedSequence;
     int windowChunks =
-        Math.max(1, settings.urgentWindowChunks() / (replica.node.isGroupAvailable() ? 2 : 1));
+        Math.max(1, settings.urgentWindowChunks() / (node.isGroupAvailable() ? 2 : 1));
     if (source.hasPendingChanges()) {
       // Changes must gain on the log.
       long windowBytes =
@@ -168,11 +183,7 @@ final class SnapshotSender {
       advanceState(source);
     } else if (Math.max(inflightChunks, delayedChunkCount) < windowChunks) {
       isReading = true;
-      source.readRows(
-          windowChunks - inflightChunks,
-          this::onChunksRead,
-          this::close,
-          replica::onUnreadableRows);
+      source.readRows(windowChunks - inflightChunks, this::onChunksRead, this::close, onDamage);
     }
   }
 
@@ -188,8 +199,8 @@ final class SnapshotSender {
     }
   }
 
-  private void scheduleChunk(SnapshotChunk.Builder rows) {
-    SnapshotChunk chunk = rows.setTransferId(transferId).setSequence(++readSequence).build();
+  private void scheduleChunk(SnapshotChunk.Builder builder) {
+    SnapshotChunk chunk = builder.setTransferId(transferId).setSequence(++readSequence).build();
     if (chunk.hasCheckpoint()) {
       lastSequence = readSequence;
     }
@@ -221,24 +232,18 @@ final class SnapshotSender {
   private void sendMessage(PeerMessage.Builder message) {
     if (!isClosed) {
       unacknowledgedMessages.add(message);
-      replica.shard.sendMessage(receiverId, message);
+      shard.sendMessage(receiverId, message);
     }
   }
 
   private SnapshotSource createSource() {
-    ShardLoop loop = replica.shard.loop;
+    ShardLoop loop = shard.loop;
     SnapshotSource.Limits limits =
         new SnapshotSource.Limits(
             host.settings.snapshots().chunkBytes(),
             host.settings.maxBatchBytes(),
             host.checkpoints::getMaxRetainedBytes);
     return new SnapshotSource(
-        replica.rows,
-        replica.node,
-        replica.shard.log,
-        host.storage,
-        loop.eventLoop,
-        limits,
-        loop.random.nextLong());
+        rows, node, shard.log, host.storage, loop.eventLoop, limits, loop.random.nextLong());
   }
 }

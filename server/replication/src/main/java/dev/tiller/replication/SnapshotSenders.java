@@ -1,12 +1,16 @@
 package dev.tiller.replication;
 
 import dev.tiller.raft.Memberships;
+import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Role;
 import dev.tiller.replication.format.SnapshotReply;
 import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.storage.CorruptionException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** The snapshot transfers from one replica, at most one per receiver. Owned by the shard's loop. */
 final class SnapshotSenders {
@@ -14,16 +18,29 @@ final class SnapshotSenders {
   private record PermitWaiter(SnapshotSenders owner, int receiverId) implements Runnable {
     @Override
     public void run() {
-      owner.replica.shard.loop.eventLoop.execute(() -> owner.retryTransfer(receiverId));
+      owner.shard.loop.eventLoop.execute(() -> owner.retryTransfer(receiverId));
     }
   }
 
-  private final Replica replica;
+  private final ShardIo shard;
+  private final RaftNode node;
+  private final ReplicaRows rows;
+  private final BooleanSupplier isDamaged;
+  private final Consumer<CorruptionException> onDamage;
   private final Map<Integer, SnapshotSender> senders = new TreeMap<>();
   private boolean isClosed;
 
-  SnapshotSenders(Replica replica) {
-    this.replica = replica;
+  SnapshotSenders(
+      ShardIo shard,
+      RaftNode node,
+      ReplicaRows rows,
+      BooleanSupplier isDamaged,
+      Consumer<CorruptionException> onDamage) {
+    this.shard = shard;
+    this.node = node;
+    this.rows = rows;
+    this.isDamaged = isDamaged;
+    this.onDamage = onDamage;
   }
 
   /**
@@ -40,17 +57,18 @@ final class SnapshotSenders {
     if (!canStartTransfer(receiverId)) {
       return;
     }
-    if (replica.repair.isDamaged()) {
+    if (isDamaged.getAsBoolean()) {
       // The receiver would discard its rows for a transfer that cannot finish.
-      replica.node.onSnapshotTransferEnded(receiverId);
+      node.onSnapshotTransferEnded(receiverId);
       return;
     }
-    if (!getThrottle().senderPermits.tryAcquire(!replica.node.isGroupAvailable())) {
+    if (!getThrottle().senderPermits.tryAcquire(!node.isGroupAvailable())) {
       getThrottle().senderPermits.addWaiter(new PermitWaiter(this, receiverId));
-      replica.node.onSnapshotTransferEnded(receiverId);
+      node.onSnapshotTransferEnded(receiverId);
       return;
     }
-    SnapshotSender sender = new SnapshotSender(replica, receiverId, () -> endTransfer(receiverId));
+    SnapshotSender sender =
+        new SnapshotSender(shard, node, rows, onDamage, receiverId, () -> endTransfer(receiverId));
     senders.put(receiverId, sender);
     sender.sendOffer();
   }
@@ -92,13 +110,13 @@ final class SnapshotSenders {
 
   private boolean canStartTransfer(int receiverId) {
     return !isClosed
-        && replica.node.getRole() == Role.LEADER
-        && Memberships.isMember(replica.node.getMembership(), receiverId)
+        && node.getRole() == Role.LEADER
+        && Memberships.isMember(node.getMembership(), receiverId)
         && !senders.containsKey(receiverId);
   }
 
   private void retryTransfer(int receiverId) {
-    if (canStartTransfer(receiverId) && !replica.repair.isDamaged()) {
+    if (canStartTransfer(receiverId) && !isDamaged.getAsBoolean()) {
       startTransfer(receiverId);
     } else {
       getThrottle().senderPermits.notifyFirstWaiter();
@@ -108,10 +126,10 @@ final class SnapshotSenders {
   private void endTransfer(int receiverId) {
     senders.remove(receiverId);
     getThrottle().senderPermits.release();
-    replica.node.onSnapshotTransferEnded(receiverId);
+    node.onSnapshotTransferEnded(receiverId);
   }
 
   private SnapshotThrottle getThrottle() {
-    return replica.shard.loop.host.snapshotThrottle;
+    return shard.loop.host.snapshotThrottle;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.protocol.wire.Incident;
+import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.format.CheckpointRequest;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.store.StoredRanges;
@@ -12,6 +13,7 @@ import dev.tiller.shard.replica.SplitResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,22 +26,38 @@ final class SplitDriver {
   record Attempt(
       long expectedEndKey, int firstChildShardId, CompletableFuture<SplitResult> result) {}
 
-  private final Replica replica;
+  private final ShardIo shard;
+  private final RaftNode node;
+  private final ReplicaRows rows;
+  private final MembershipDriver membershipDriver;
+  private final SnapshotSenders snapshotSenders;
+  private final Supplier<@Nullable LeaderRowStore> sessionSupplier;
   private final ShardLoop loop;
   private @Nullable Attempt lastAttempt;
 
-  SplitDriver(Replica replica) {
-    this.replica = replica;
-    this.loop = replica.shard.loop;
+  SplitDriver(
+      ShardIo shard,
+      RaftNode node,
+      ReplicaRows rows,
+      MembershipDriver membershipDriver,
+      SnapshotSenders snapshotSenders,
+      Supplier<@Nullable LeaderRowStore> sessionSupplier) {
+    this.shard = shard;
+    this.node = node;
+    this.rows = rows;
+    this.membershipDriver = membershipDriver;
+    this.snapshotSenders = snapshotSenders;
+    this.sessionSupplier = sessionSupplier;
+    this.loop = shard.loop;
   }
 
   void startSplit(Attempt attempt, SplitPoint point) {
-    LeaderRowStore session = replica.getSession();
+    LeaderRowStore session = sessionSupplier.get();
     ShardService service = session == null ? null : session.acquireService();
-    KeyRange range = replica.rows.getRange();
+    KeyRange range = rows.getRange();
     boolean isBusy = lastAttempt != null && !lastAttempt.result().isDone();
     // After a merge, a late command can name the right end key again.
-    boolean isRepeated = replica.rows.hasSplitInto(attempt.firstChildShardId());
+    boolean isRepeated = rows.hasSplitInto(attempt.firstChildShardId());
     if (service == null || isBusy || isRepeated || range.end() != attempt.expectedEndKey()) {
       attempt.result().complete(SplitResult.NOT_READY);
       return;
@@ -58,17 +76,17 @@ final class SplitDriver {
   }
 
   private void alignKeys(Attempt attempt, List<Long> splitKeys) {
-    LeaderRowStore session = replica.getSession();
+    LeaderRowStore session = sessionSupplier.get();
     ShardService service = session == null ? null : session.acquireService();
     boolean isValid =
-        new Split(attempt.firstChildShardId(), splitKeys).dividesRange(replica.rows.getRange());
+        new Split(attempt.firstChildShardId(), splitKeys).dividesRange(rows.getRange());
     onKeysChosen(
         attempt, service != null && isValid ? service.alignSplitKeys(splitKeys) : splitKeys);
   }
 
   private void onKeysChosen(Attempt attempt, List<Long> splitKeys) {
     Split split = new Split(attempt.firstChildShardId(), splitKeys);
-    if (!split.dividesRange(replica.rows.getRange())) {
+    if (!split.dividesRange(rows.getRange())) {
       refuseSplit(attempt, SplitResult.INDIVISIBLE, "no key divides the shard");
       return;
     }
@@ -92,30 +110,30 @@ final class SplitDriver {
         attempt,
         session -> {
           requestFollowerCheckpoints();
-          replica.rows.flushCheckpoint(onDurable);
+          rows.flushCheckpoint(onDurable);
         });
   }
 
   private void requestFollowerCheckpoints() {
     PeerMessage.Builder request =
         PeerMessage.newBuilder().setCheckpointRequest(CheckpointRequest.getDefaultInstance());
-    for (int voterId : replica.node.getMembership().getVotersList()) {
+    for (int voterId : node.getMembership().getVotersList()) {
       if (voterId != loop.getBrokerId()) {
-        replica.shard.sendMessage(voterId, request);
+        shard.sendMessage(voterId, request);
       }
     }
   }
 
   /** Runs the next {@code step} of an attempt, or ends the attempt if the shard cannot split. */
   private void runIfReady(Attempt attempt, Consumer<LeaderRowStore> step) {
-    LeaderRowStore session = replica.getSession();
-    if (session == null || replica.rows.getRange().end() != attempt.expectedEndKey()) {
+    LeaderRowStore session = sessionSupplier.get();
+    if (session == null || rows.getRange().end() != attempt.expectedEndKey()) {
       refuseSplit(attempt, SplitResult.NOT_READY, "the leadership ended");
-    } else if (!replica.membershipDriver.isStable()) {
+    } else if (!membershipDriver.isStable()) {
       refuseSplit(attempt, SplitResult.NOT_READY, "the membership is changing");
-    } else if (replica.snapshotSenders.isStreaming()) {
+    } else if (snapshotSenders.isStreaming()) {
       refuseSplit(attempt, SplitResult.NOT_READY, "a snapshot is being sent");
-    } else if (replica.node.isTransferringLeadership()) {
+    } else if (node.isTransferringLeadership()) {
       refuseSplit(attempt, SplitResult.NOT_READY, "the leadership is being transferred");
     } else {
       step.accept(session);
@@ -123,9 +141,7 @@ final class SplitDriver {
   }
 
   private void refuseSplit(Attempt attempt, SplitResult result, String reason) {
-    loop.getOwner()
-        .waits
-        .recordIncident(Incident.Kind.REFUSED_SPLIT, replica.shard.shardId, reason);
+    loop.getOwner().waits.recordIncident(Incident.Kind.REFUSED_SPLIT, shard.shardId, reason);
     attempt.result().complete(result);
   }
 }

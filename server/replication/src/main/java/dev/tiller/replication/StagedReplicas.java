@@ -24,10 +24,12 @@ final class StagedReplicas implements ReplicaStaging {
   private static final long MAX_BATCH_BYTES = 64 << 20;
 
   private final HostContext host;
+  private final ReplicaLoops loops;
   private final CheckpointWriter writer;
 
-  StagedReplicas(HostContext host) {
-    this.host = host;
+  StagedReplicas(ReplicaLoops loops) {
+    this.loops = loops;
+    host = loops.host;
     writer = host.storage.getWriter();
   }
 
@@ -98,7 +100,7 @@ final class StagedReplicas implements ReplicaStaging {
       ShardCheckpoint checkpoint =
           Records.createFirstCheckpoint(range, Memberships.ofVoters(voterIds), voterIds.get(0));
       CompletableFuture<Void> result = new CompletableFuture<>();
-      host.executeOnShardLoop(
+      loops.executeOnShardLoop(
           shardId,
           checkpoint.getLeaderId(),
           loop -> {
