@@ -72,6 +72,12 @@ final class FleetLoadOptions {
       description = "The number of producers. Default: 24.")
   private int producerCount = 24;
 
+  @Option(
+      names = "--lag-ms",
+      paramLabel = "MS",
+      description = "Keep the last stage this far behind its input. Default: 0.")
+  private int lagMs;
+
   @Option(names = "--no-presplit", description = "Create the queues without their expected rates.")
   private boolean noPresplit;
 
@@ -100,7 +106,8 @@ final class FleetLoadOptions {
     WorkloadBuilder mainJob =
         createWorkload("main", seed)
             .setField("queues.count", queueCount)
-            .setField("queues.zipf", queueZipf);
+            .setField("queues.zipf", queueZipf)
+            .setLastStageLag(lagMs);
     LoadPlan mainPlan = createPlan(mainJob.build(), rates, !noPresplit);
     if (floodRates.isEmpty()) {
       return List.of(mainPlan);

@@ -33,6 +33,9 @@ import java.util.stream.LongStream;
  * never blocks, so it also runs in simulated time.
  */
 public final class LoadTraffic {
+  /** The workers of a lagging stage end their handlers at this many offsets. */
+  private static final int WORKER_PHASE_COUNT = 16;
+
   private final RunContext context;
   private final List<LoadClient> clients;
   private final SplittableRandom random;
@@ -107,7 +110,7 @@ public final class LoadTraffic {
   public void startWorkers(int stageIndex, Stage stage) {
     int first = (int) context.part().computeRangeStart(stage.workers());
     int count = (int) context.part().computeRangeEnd(stage.workers()) - first;
-    StageLag lag =
+    StageLag sharedLag =
         new StageLag(context.plan(), stageIndex, context.part(), (double) count / stage.workers());
     for (int offset = 0; offset < count; offset++) {
       LoadClient client = clients.get(workers.size() % clients.size());
@@ -118,6 +121,10 @@ public final class LoadTraffic {
               .mapToObj(queue -> context.plan().formatQueueName(stageIndex, queue))
               .toList();
       StallTracker stalls = stallTrackers.get(stageIndex);
+      StageLag lag =
+          clientPerWorker || clients.size() >= count
+              ? createWorkerLag(stageIndex, stage)
+              : sharedLag;
       workers.add(
           provideWorkerClient(client)
               .newWorker(queueNames)
@@ -204,6 +211,15 @@ public final class LoadTraffic {
 
   SendGenerator getGenerator() {
     return generator;
+  }
+
+  /**
+   * Paces a worker that stands for a process. With a shared schedule, the workers with short round
+   * trips would take the turns of the others, whose queues would fall ever further behind.
+   */
+  private StageLag createWorkerLag(int stageIndex, Stage stage) {
+    Part phase = new Part(workers.size() % WORKER_PHASE_COUNT, WORKER_PHASE_COUNT);
+    return new StageLag(context.plan(), stageIndex, phase, 1.0 / stage.workers());
   }
 
   private TillerClient provideWorkerClient(LoadClient client) {

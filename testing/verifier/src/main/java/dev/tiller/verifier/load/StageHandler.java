@@ -58,8 +58,7 @@ final class StageHandler implements AsyncHandler {
     client.recorder().addEvents(Event.DELIVERY, 1);
     long handlerUs = StageBehavior.drawHandlerUs(stage, random);
     if (!StageBehavior.applyRandomFailure(stage, transaction, random)) {
-      handlerUs = lag.extendHandlerUs(handlerUs, context.clock()::getElapsedUs);
-      prepareCommit(message, transaction, handlerUs);
+      handlerUs = prepareCommit(message, transaction, handlerUs);
     }
     if (handlerUs == 0) {
       return COMPLETED;
@@ -70,21 +69,24 @@ final class StageHandler implements AsyncHandler {
     return completion;
   }
 
-  private void prepareCommit(ReceivedMessage message, Transaction transaction, long handlerUs) {
+  /** Stages the effects, and returns the handler's duration, which the lag may extend. */
+  private long prepareCommit(ReceivedMessage message, Transaction transaction, long workUs) {
     ByteBuffer body = message.bodyBuffer();
     int length = body.remaining();
     body.get(client.payloadBuffer(), 0, length);
     MessageHeader header = MessageHeader.readFrom(client.payloadBuffer());
     long address = MessageFactory.parseAddress(stageIndex, message);
     long nowUs = context.clock().getElapsedUs();
-    // The time that a message spends in a failed attempt or its backoff is not a stall.
+    long dueUs = lag.takeDueUs(nowUs);
+    long handlerUs = dueUs == 0 ? workUs : Math.max(workUs, dueUs - nowUs);
+    // The time that a message spends in a failed attempt, its backoff or the lag is not a stall.
     long deliverableUs = message.attempt() == 1 ? header.createdMs() * 1000L : nowUs;
     DeliveryTrace trace = context.traceDelivery(message, header, body, nowUs, handlerUs);
     PendingCommit commit =
         new PendingCommit(
             Item.ofMessage(address, header.messageId(), client.payloadBuffer(), length),
             header.scheduledUs(),
-            Math.max(0, deliverableUs) + handlerUs,
+            Math.max(dueUs, Math.max(0, deliverableUs) + workUs),
             trace);
 
     int source = KeyState.NO_SOURCE;
@@ -108,6 +110,7 @@ final class StageHandler implements AsyncHandler {
       commit.operation.writes().add(output.item());
     }
     transaction.onCommit(commit);
+    return handlerUs;
   }
 
   /** The destination and size depend only on the message ID, so every attempt draws the same. */

@@ -2,7 +2,6 @@ package dev.tiller.verifier.load;
 
 import dev.tiller.verifier.workload.Workload.Stage;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** Keeps one process's workers of a stage {@code lag_ms} behind their input. Thread-safe. */
 public final class StageLag {
@@ -23,12 +22,12 @@ public final class StageLag {
     cursor = new ScheduleCursor(plan.schedule(), part, trafficShare * fanOut);
   }
 
-  /** Returns the duration of the next handler that commits, which is at least {@code handlerUs}. */
-  public long extendHandlerUs(long handlerUs, LongSupplier elapsedUs) {
-    return totalLagUs == 0 ? handlerUs : Math.max(handlerUs, takeDelayUs(elapsedUs.getAsLong()));
+  /** Returns the earliest end of the next handler that commits, or 0 if it may end at any time. */
+  public long takeDueUs(long nowUs) {
+    return totalLagUs == 0 ? 0 : takeNextDueUs(nowUs);
   }
 
-  private synchronized long takeDelayUs(long nowUs) {
+  private synchronized long takeNextDueUs(long nowUs) {
     // A process that replaces a killed one must not handle its predecessor's share at once.
     while (!started && cursor.hasSend() && cursor.getScheduledUs() + totalLagUs < nowUs) {
       cursor.advanceBy(1);
@@ -39,6 +38,6 @@ public final class StageLag {
     }
     long endUs = cursor.getScheduledUs() + totalLagUs;
     cursor.advanceBy(1);
-    return endUs - nowUs;
+    return endUs;
   }
 }

@@ -82,21 +82,16 @@ final class RecordingHandler implements AsyncHandler {
     long handlerUs = StageBehavior.drawHandlerUs(stage, random);
     long stateId = StateBytes.decodeStateId(transaction.getState(), stage.stateBytes());
     boolean fails = StageBehavior.applyRandomFailure(stage, transaction, random);
-    if (!fails) {
-      handlerUs = lag.extendHandlerUs(handlerUs, context.plan()::computeElapsedUs);
-    }
     byte[] body = message.body();
     MessageHeader header = MessageHeader.readFrom(body);
-    Delivered delivery = describeDelivery(message, body, header, stateId, handlerUs);
+    long nowUs = context.plan().computeElapsedUs();
+    long dueUs = fails ? 0 : lag.takeDueUs(nowUs);
+    long deliverableUs = message.attempt() == 1 ? header.createdMs() * 1000L : nowUs;
+    long committableUs = Math.max(dueUs, Math.max(0, deliverableUs) + handlerUs);
+    handlerUs = dueUs == 0 ? handlerUs : Math.max(handlerUs, dueUs - nowUs);
+    Delivered delivery = describeDelivery(message, body, header, stateId, committableUs);
     DeliveryTrace trace =
-        context
-            .run()
-            .traceDelivery(
-                message,
-                header,
-                ByteBuffer.wrap(body),
-                context.plan().computeElapsedUs(),
-                handlerUs);
+        context.run().traceDelivery(message, header, ByteBuffer.wrap(body), nowUs, handlerUs);
     context.history().appendEvent(delivery);
     context.history().appendEvent(new Traced(delivery.deliveryId(), trace));
     if (!fails) {
@@ -108,17 +103,19 @@ final class RecordingHandler implements AsyncHandler {
   }
 
   private Delivered describeDelivery(
-      ReceivedMessage message, byte[] body, MessageHeader header, long stateId, long handlerUs) {
+      ReceivedMessage message,
+      byte[] body,
+      MessageHeader header,
+      long stateId,
+      long committableUs) {
     long address = MessageFactory.parseAddress(stageIndex, message);
-    long deliverableUs =
-        message.attempt() == 1 ? header.createdMs() * 1000L : context.plan().computeElapsedUs();
     return new Delivered(
         context.allocateId(),
         Item.ofMessage(address, header.messageId(), body, body.length),
         message.fencingToken(),
         stateId,
         header.scheduledUs(),
-        Math.max(0, deliverableUs) + handlerUs);
+        committableUs);
   }
 
   private void prepareCommit(

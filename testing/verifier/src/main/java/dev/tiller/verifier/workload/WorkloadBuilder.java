@@ -43,6 +43,14 @@ public final class WorkloadBuilder {
     return this;
   }
 
+  /** Also extends the leases, because the first handlers wait for the whole lag. */
+  public WorkloadBuilder setLastStageLag(int lagMs) {
+    JsonNode stage = root.get("stages").get(root.get("stages").size() - 1);
+    putValue(stage, "lag_ms", lagMs);
+    putValue(stage, "lease_ms", stage.get("lease_ms").asInt() + lagMs);
+    return this;
+  }
+
   public WorkloadBuilder setLoad(double sendsPerSecond, double warmupSeconds, double seconds) {
     return setField("rate.sends_per_s", sendsPerSecond)
         .setField("warmup_s", warmupSeconds)

@@ -41,7 +41,7 @@ class StageLagTest {
       throws JsonProcessingException {
     LoadPlan plan = LoadPlan.create(WorkloadParser.parseTree(Json.MAPPER.readTree(WORKLOAD)));
     StageLag lag = new StageLag(plan, stageIndex, Part.WHOLE_RUN, 1);
-    return LongStream.generate(() -> lag.extendHandlerUs(7000, () -> 1000 * nowMs) / 1000)
+    return LongStream.generate(() -> Math.max(7, lag.takeDueUs(1000 * nowMs) / 1000 - nowMs))
         .limit(handlerCount)
         .toArray();
   }
