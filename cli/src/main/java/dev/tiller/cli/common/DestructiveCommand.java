@@ -26,4 +26,22 @@ public abstract class DestructiveCommand extends ClientCommand {
       throw new IllegalStateException("cancelled; nothing was changed");
     }
   }
+
+  /** Asks only on a terminal, for a command that scripts run without {@code --yes}. */
+  protected final void requireConfirmationOnTerminal(String consequence) {
+    if (hasTerminal()) {
+      requireConfirmation(consequence);
+    }
+  }
+
+  /** Java 22 to 24 have a console without a terminal too, and the method that tells them apart. */
+  @SuppressWarnings("SystemConsoleNull")
+  private static boolean hasTerminal() {
+    Console console = System.console();
+    try {
+      return console != null && (boolean) Console.class.getMethod("isTerminal").invoke(console);
+    } catch (ReflectiveOperationException beforeJava22) {
+      return true;
+    }
+  }
 }
