@@ -2,6 +2,7 @@ package dev.tiller.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.tiller.backup.BackupLocations;
 import dev.tiller.cli.backup.Locations;
 import dev.tiller.cli.backup.RestoreSource;
@@ -19,8 +20,10 @@ import dev.tiller.recovery.RecoveryReport;
 import dev.tiller.transport.Addresses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -86,6 +89,7 @@ final class RecoverCommand extends DestructiveCommand {
 
   private record Outcome(
       RecoveryReport report,
+      Map<String, Instant> modificationTimes,
       @Nullable String backupId,
       InPlaceRecovery.@Nullable Summary inPlace) {}
 
@@ -112,6 +116,9 @@ final class RecoverCommand extends DestructiveCommand {
           JsonOutput.toObject(outcome.report())
               .put("backup_id", outcome.backupId())
               .put("cluster_id", clusterId)
+              .putPOJO(
+                  "last_modified",
+                  Maps.transformValues(outcome.modificationTimes(), Instant::toString))
               .putPOJO("in_place", outcome.inPlace()));
     }
   }
@@ -142,6 +149,8 @@ final class RecoverCommand extends DestructiveCommand {
   /** Lists the effects and, unless {@code location} is null, asks and writes the backup. */
   private Outcome readDirectories(@Nullable BackupLocation location) throws IOException {
     try (ForcedRecovery recovery = ForcedRecovery.open(paths, this::printProgress)) {
+      Map<String, Instant> modificationTimes = recovery.readModificationTimes();
+      RecoveryReportText.formatAges(modificationTimes, Instant.now()).forEach(this::printText);
       while (true) {
         try {
           RecoveryPlan plan = recovery.createPlan(replicaCount);
@@ -157,6 +166,7 @@ final class RecoverCommand extends DestructiveCommand {
           }
           return new Outcome(
               plan.getReport(),
+              modificationTimes,
               location == null ? null : writeBackup(plan, inPlace, location),
               summary);
         } catch (DamagedReplicaException e) {

@@ -1,5 +1,6 @@
 package dev.tiller.cli.cluster;
 
+import dev.tiller.cli.common.Durations;
 import dev.tiller.cli.common.Table;
 import dev.tiller.recovery.InPlaceRecovery;
 import dev.tiller.recovery.RecoveryReport;
@@ -8,8 +9,12 @@ import dev.tiller.recovery.RecoveryReport.LaggingShard;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Describes a {@link RecoveryReport} to the operator who must accept it. */
 final class RecoveryReportText {
@@ -44,6 +49,28 @@ final class RecoveryReportText {
     }
     lines.add("Brokers of the new cluster: " + String.join(", ", summary.brokers()));
     return lines;
+  }
+
+  /** Shows each directory's age, from which the operator can tell an old copy. */
+  static List<String> formatAges(Map<String, Instant> modificationTimes, Instant now) {
+    Table table = new Table().addRow("DIRECTORY", "LAST MODIFIED", "AGE");
+    modificationTimes.forEach(
+        (directory, time) ->
+            table.addRow(
+                directory,
+                time.truncatedTo(ChronoUnit.SECONDS),
+                Durations.formatRounded(
+                    time.isAfter(now) ? Duration.ZERO : Duration.between(time, now))));
+    List<String> lines = new ArrayList<>(formatTable(table));
+    lines.add("A copy that did not preserve the file times is older than it appears here.");
+    lines.add("");
+    return lines;
+  }
+
+  private static List<String> formatTable(Table table) {
+    StringWriter text = new StringWriter();
+    table.printTo(new PrintWriter(text));
+    return text.toString().lines().toList();
   }
 
   private static void addShards(RecoveryReport report, Path exportDirectory, List<String> lines) {
@@ -92,9 +119,7 @@ final class RecoveryReportText {
                 "its last messages and commits");
       }
     }
-    StringWriter text = new StringWriter();
-    table.printTo(new PrintWriter(text));
-    lines.addAll(text.toString().lines().toList());
+    lines.addAll(formatTable(table));
     lines.add("");
     lines.add(
         "A lost message has no outputs, and a repeated one has them twice. Other queues are otherwise exact.");

@@ -2,8 +2,11 @@ package dev.tiller.recovery;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -48,6 +51,15 @@ public final class ForcedRecovery implements AutoCloseable {
    */
   public RecoveryPlan createPlan(int replicaCount) throws IOException {
     return new RecoveryPlan(survey, replicaCount);
+  }
+
+  /** Returns when each directory was last written, unless copying it has reset that time. */
+  public Map<String, Instant> readModificationTimes() throws IOException {
+    Map<String, Instant> times = new LinkedHashMap<>();
+    for (StoppedDirectory directory : directories) {
+      times.put(directory.toString(), directory.readModificationTime());
+    }
+    return times;
   }
 
   @Override

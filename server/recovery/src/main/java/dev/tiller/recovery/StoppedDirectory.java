@@ -12,8 +12,10 @@ import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,18 @@ final class StoppedDirectory implements BrokerData, AutoCloseable {
       throw new IllegalArgumentException("found no data directory in " + paths);
     }
     return List.copyOf(directoriesByRealPath.values());
+  }
+
+  /** Returns the modification time of the newest file. */
+  Instant readModificationTime() throws IOException {
+    try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+      return Instant.ofEpochMilli(
+          files
+              .filter(Files::isRegularFile)
+              .mapToLong(file -> file.toFile().lastModified())
+              .max()
+              .orElse(0));
+    }
   }
 
   @Override
