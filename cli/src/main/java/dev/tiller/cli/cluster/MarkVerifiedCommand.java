@@ -78,12 +78,13 @@ public final class MarkVerifiedCommand extends DestructiveCommand {
 
   private void requireQuorums(AdminClient admin, String address, String outcome) {
     Waiting.waitUntil(() -> groupWaitingShards(admin, address).isEmpty(), CONTACT_TIMEOUT);
-    Map<String, List<Integer>> waitingShards = groupWaitingShards(admin, address);
+    Map<WaitReasons.Reason, List<Integer>> waitingShards = groupWaitingShards(admin, address);
     if (!waitingShards.isEmpty()) {
       StringBuilder message = new StringBuilder(outcome);
       waitingShards.forEach(
-          (reason, ids) -> message.append(" Shards %s still wait: %s.".formatted(ids, reason)));
-      if (!waitingShards.keySet().stream().allMatch(WaitReasons::isDemotion)) {
+          (reason, ids) ->
+              message.append(" Shards %s still wait: %s.".formatted(ids, reason.text())));
+      if (!waitingShards.keySet().stream().allMatch(WaitReasons.Reason::isDemotion)) {
         message.append(
             " A shard needs a majority of verified replicas, and a replica that lost its data cannot be vouched for.");
       }
@@ -92,7 +93,8 @@ public final class MarkVerifiedCommand extends DestructiveCommand {
   }
 
   /** Returns the IDs of the selected shards that have no quorum, by reason. */
-  private Map<String, List<Integer>> groupWaitingShards(AdminClient admin, String address) {
+  private Map<WaitReasons.Reason, List<Integer>> groupWaitingShards(
+      AdminClient admin, String address) {
     List<BrokerDescription.Replica> replicas =
         admin.describeBroker(address).join().replicas().stream()
             .filter(replica -> isSelected(replica) && replica.leaderId() == 0)

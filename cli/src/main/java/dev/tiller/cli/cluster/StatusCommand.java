@@ -202,7 +202,8 @@ final class StatusCommand extends ClientCommand {
         WaitReasons.groupShardIds(description.replicas(), descriptions)
             .forEach(
                 (reason, shardIds) ->
-                    table.addRow(view.brokerId(), view.address(), reason + ": shards " + shardIds));
+                    table.addRow(
+                        view.brokerId(), view.address(), reason.text() + ": shards " + shardIds));
       }
     }
     printResult(Map.of("broker_views", views), table);

@@ -23,7 +23,13 @@ public record BrokerDescription(
    * @param leaderId 0 if unknown
    * @param verified the replica is known to have lost nothing in a restart
    * @param waitReason why it cannot serve or vote, or empty
+   * @param blockedByDemotion the shard has no quorum because of a demotion, which no vouch changes
    */
   public record Replica(
-      int shardId, List<Integer> replicaIds, int leaderId, boolean verified, String waitReason) {}
+      int shardId,
+      List<Integer> replicaIds,
+      int leaderId,
+      boolean verified,
+      String waitReason,
+      boolean blockedByDemotion) {}
 }

@@ -244,7 +244,8 @@ final class ControlConversions {
         route.getReplicaIdsList(),
         route.getLeaderId(),
         replica.getVerified(),
-        replica.getWaitReason());
+        replica.getWaitReason(),
+        replica.getBlockedByDemotion());
   }
 
   private static void setDuration(String parameter, @Nullable Duration value, IntConsumer setter) {

@@ -241,7 +241,8 @@ final class AgentRequestHandler {
           LocalReplica.newBuilder()
               .setRoute(report.getRoute())
               .setVerified(report.getVerified())
-              .setWaitReason(report.getWaitReason()));
+              .setWaitReason(report.getWaitReason())
+              .setBlockedByDemotion(report.getBlockedByDemotion()));
     }
     if (!reports.isEmpty()) {
       // Unlike an empty list, a partial one would look complete.

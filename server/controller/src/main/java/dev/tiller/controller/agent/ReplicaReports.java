@@ -43,16 +43,17 @@ final class ReplicaReports {
                 .map(ReplicaStatus.AwaitedBroker::brokerId)
                 .toList())
         .setDataMissing(
-            status.awaitedBrokers().stream()
-                .map(ReplicaStatus.AwaitedBroker::reason)
-                .anyMatch(
-                    reason ->
-                        reason == ReplicaStatus.WaitReason.INCOMPLETE
-                            || reason == ReplicaStatus.WaitReason.DIVERGED))
+            hasWaitReason(status, ReplicaStatus.WaitReason.INCOMPLETE)
+                || hasWaitReason(status, ReplicaStatus.WaitReason.DIVERGED))
+        .setBlockedByDemotion(hasWaitReason(status, ReplicaStatus.WaitReason.DEMOTED))
         .setOperationCount(status.operationCount())
         .setWaitingSendCount(status.waitingSendCount())
         .setStoredBytes(status.approximateBytes())
         .build();
+  }
+
+  private static boolean hasWaitReason(ReplicaStatus status, ReplicaStatus.WaitReason reason) {
+    return status.awaitedBrokers().stream().anyMatch(awaited -> awaited.reason() == reason);
   }
 
   private static String describeStall(ReplicaStatus.Stall stall) {

@@ -79,6 +79,8 @@ class RecoveryProcedureTest {
     vouchForDisk(pipeline, brokers.get(1));
 
     assertShardsWait(pipeline, brokers.get(0), "broker 2 was demoted");
+    assertThat(describeBroker(pipeline, brokers.get(0)).replicas())
+        .allMatch(replica -> replica.blockedByDemotion());
     assertShardsWait(pipeline, brokers.get(0), "broker 3 is unreachable");
     brokers.get(2).startProcess();
     pipeline.verifyEffects(Map.of(KEY, "a"));
@@ -126,6 +128,8 @@ class RecoveryProcedureTest {
     restarted.crashProcess(true);
     restarted.startProcess();
     assertShardsWait(pipeline, restarted, "broker 3 is unreachable");
+    assertThat(describeBroker(pipeline, restarted).replicas())
+        .noneMatch(replica -> replica.blockedByDemotion());
     return restarted;
   }
 
