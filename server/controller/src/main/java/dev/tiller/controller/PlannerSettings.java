@@ -58,7 +58,7 @@ public record PlannerSettings(
         int maxMovesPerBroker,
     @Setting(
             name = "max-peer-count",
-            defaultValue = "12",
+            defaultValue = "20",
             isPublic = true,
             description =
                 "Balancing moves no replica to a broker that would then have more "

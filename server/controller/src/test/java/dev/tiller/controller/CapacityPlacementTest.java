@@ -176,7 +176,7 @@ class CapacityPlacementTest {
   }
 
   @Test
-  void expectedRatesPlaceQueuesBeforeTheirTrafficWithoutNewPeers() {
+  void expectedRatesPlaceQueuesBeforeTheirTraffic() {
     FakeCluster cluster = FakeCluster.startCluster(15, 3);
     DeclaredLoad load = new DeclaredLoad(cluster, 200, 15 * OPERATIONS_PER_BROKER / 2);
     cluster.loop.advanceMs(15_000);
@@ -184,7 +184,7 @@ class CapacityPlacementTest {
     load.startTraffic();
 
     assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.2);
-    assertThat(cluster.brokers).allMatch(broker -> broker.countPeers() == 4);
+    assertThat(cluster.computePeakRatio(FakeBroker::getReplicaLoad)).isLessThan(1.2);
     assertThat(countActionsDuring(cluster, 60_000)).isZero();
   }
 

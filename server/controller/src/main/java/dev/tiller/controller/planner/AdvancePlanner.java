@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Splits and places shards by the queues' expected rates before their traffic starts. Such a shard
- * is nearly empty, so all its replicas move at once, to the brokers that already replicate the new
- * leader's shards. That adds no replication peer, and evens out the followers' load too. The small
+ * is nearly empty, so all its replicas move at once, to the least loaded of the new leader's
+ * replica sets. That adds no replication peer, and evens out the followers' load too. The small
  * parts of a split by load are placed in the same way, before their load has been measured.
  */
 final class AdvancePlanner {
@@ -150,7 +150,17 @@ final class AdvancePlanner {
         && (replicaSets.isEmpty() || replicaSets.stream().anyMatch(shard.voters::containsAll))) {
       return shard.voters;
     }
-    return replicaSets.isEmpty() ? createReplicaSet(shard, leader) : replicaSets.get(0);
+    return replicaSets.isEmpty()
+        ? createReplicaSet(shard, leader)
+        : Collections.min(
+            replicaSets, Comparator.comparingDouble(voters -> sumReplicaLoads(voters, shard)));
+  }
+
+  /** Returns the load that {@code voters} replicate apart from {@code shard}. */
+  private static double sumReplicaLoads(List<ProjectedBroker> voters, ProjectedShard shard) {
+    return voters.stream()
+        .mapToDouble(voter -> voter.replicaLoad - (shard.voters.contains(voter) ? shard.weight : 0))
+        .sum();
   }
 
   private static @Nullable List<ProjectedBroker> createReplicaSet(

@@ -9,13 +9,18 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
- * Places a new cluster's shards. The brokers form a ring in which zones alternate, and all shards
- * that one broker leads have the same followers: its successors. With zones of equal size and three
- * replicas, each broker therefore has four replication peers.
+ * Places a new cluster's shards. The brokers form a ring in which zones alternate. A shard's
+ * replicas follow its leader at equal distances, and each of a leader's shards has another stride,
+ * so that a failed broker's leaderships and repairs go to different peers. With three zones of
+ * equal size and three replicas, each broker has twelve. See {@code journal/replica-scatter.md}.
  */
 public final class InitialPlacement {
+  /** More peers would make more pairs of failed brokers stop a shard. */
+  private static final int STRIDE_COUNT = 3;
+
   private InitialPlacement() {}
 
   /** Returns the controller's shard and the queue shards. Each lists its leader first. */
@@ -25,8 +30,14 @@ public final class InitialPlacement {
       int controllerReplicaCount,
       int shardsPerBroker) {
     List<BrokerRecord> ring = interleaveZones(brokers);
-    List<List<Integer>> replicaSets = chooseReplicaSets(ring, replicaCount);
-    List<Integer> controllerIds = chooseReplicaSets(ring, controllerReplicaCount).get(0);
+    // A stride of one more than a multiple of the zone count visits the zones in turn.
+    int zoneCount = (int) ring.stream().map(BrokerRecord::getZone).distinct().count();
+    int strideStep = zoneCount * -Math.floorDiv(-replicaCount, zoneCount);
+    List<List<List<Integer>>> replicaSetsByStride =
+        IntStream.range(0, Math.min(STRIDE_COUNT, shardsPerBroker))
+            .mapToObj(index -> chooseReplicaSets(ring, replicaCount, 1 + index * strideStep))
+            .toList();
+    List<Integer> controllerIds = chooseReplicaSets(ring, controllerReplicaCount, 1).get(0);
     List<ShardRoute> routes = new ArrayList<>();
     routes.add(
         createRoute(RouteKeys.CONTROLLER_SHARD_ID, RouteKeys.CONTROLLER_KEY, 0, controllerIds));
@@ -40,7 +51,7 @@ public final class InitialPlacement {
                 routes.size(),
                 computeBoundary(rangeIndex, shardCount),
                 computeBoundary(rangeIndex + 1, shardCount),
-                replicaSets.get(brokerIndex)));
+                replicaSetsByStride.get(shardIndex % STRIDE_COUNT).get(brokerIndex)));
       }
     }
     return routes;
@@ -77,13 +88,15 @@ public final class InitialPlacement {
     return ring;
   }
 
-  private static List<List<Integer>> chooseReplicaSets(List<BrokerRecord> ring, int replicaCount) {
+  private static List<List<Integer>> chooseReplicaSets(
+      List<BrokerRecord> ring, int replicaCount, int stride) {
     int[] followedSetCounts = new int[ring.size()];
     List<List<Integer>> replicaSets = new ArrayList<>();
     for (int leaderIndex = 0; leaderIndex < ring.size(); leaderIndex++) {
       List<Integer> indexes = new ArrayList<>(List.of(leaderIndex));
       while (indexes.size() < replicaCount) {
-        int followerIndex = chooseFollower(ring, indexes, followedSetCounts, replicaCount - 1);
+        int followerIndex =
+            chooseFollower(ring, indexes, stride, followedSetCounts, replicaCount - 1);
         followedSetCounts[followerIndex]++;
         indexes.add(followerIndex);
       }
@@ -92,16 +105,20 @@ public final class InitialPlacement {
     return replicaSets;
   }
 
-  /** Prefers the least used zone, then a broker below its share, then the nearest successor. */
+  /**
+   * Prefers the least used zone, then a broker below its share, then the nearest one from the next
+   * stride on.
+   */
   private static int chooseFollower(
       List<BrokerRecord> ring,
       List<Integer> memberIndexes,
+      int stride,
       int[] followedSetCounts,
       int fairSetCount) {
     int bestIndex = -1;
     long bestCost = Long.MAX_VALUE;
-    for (int distance = 1; distance < ring.size() && bestCost > 0; distance++) {
-      int index = (memberIndexes.get(0) + distance) % ring.size();
+    for (int distance = 0; distance < ring.size() && bestCost > 0; distance++) {
+      int index = (memberIndexes.get(0) + memberIndexes.size() * stride + distance) % ring.size();
       String zone = ring.get(index).getZone();
       long sameZoneCount =
           memberIndexes.stream().filter(member -> ring.get(member).getZone().equals(zone)).count();

@@ -19,9 +19,16 @@ final class ReplicaBalancer {
   }
 
   void planBalancing() {
+    // Followers of expected traffic move once the leaders are placed, while the shards are empty.
+    boolean isPlacing =
+        projection.getShards().stream()
+            .anyMatch(
+                shard ->
+                    shard.isAwaitingTraffic()
+                        && (shard.needsSplit || shard.hasPlannedAction || shard.isMoving()));
     for (ProjectedBroker source : metric.listSources()) {
       long imbalanceMs = projection.trackImbalance(Imbalance.Kind.REPLICA_LOAD, source.getId());
-      if (!source.hasDegradedShard() && !source.isAwaitingTraffic()) {
+      if (!source.hasDegradedShard() && !(source.isAwaitingTraffic() && isPlacing)) {
         planMove(source, imbalanceMs);
       }
     }

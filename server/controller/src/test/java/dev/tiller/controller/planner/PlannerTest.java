@@ -57,7 +57,7 @@ class PlannerTest {
   }
 
   @Test
-  void initialPlacementCoversAllKeysAndZonesWithFewPeers() {
+  void initialPlacementCoversAllKeysAndZonesWithAboutTwelvePeers() {
     long nextStartKey = RouteKeys.CONTROLLER_KEY;
     Map<Integer, Set<Integer>> peersAndSelf = new HashMap<>();
     for (ShardRoute route : listRoutesByKey()) {
@@ -73,10 +73,11 @@ class PlannerTest {
     }
 
     assertThat(nextStartKey).isEqualTo(RouteKeys.END_KEY);
-    assertThat(peersAndSelf.values()).allMatch(peers -> peers.size() - 1 <= 6);
+    assertThat(peersAndSelf.values()).allMatch(peers -> peers.size() - 1 <= 16);
+    assertThat(peersAndSelf.values().stream().filter(peers -> peers.size() - 1 == 12).count())
+        .isGreaterThan(BROKER_COUNT * 9 / 10);
     assertZoneSpread();
-    // One zone has a surplus broker. Each of its two followers passes on two of twelve replicas.
-    assertThat(runRounds(10)).isEqualTo(4);
+    assertThat(runRounds(10)).isZero();
   }
 
   @Test
