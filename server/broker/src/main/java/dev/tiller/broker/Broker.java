@@ -210,7 +210,7 @@ public final class Broker {
                 loop -> getDependencies(loop).router().getGrid(), environment.meterRegistry()),
             leaderChanges,
             agent.getCatalog(),
-            settings,
+            settings.getDispatcherSettings(),
             resources,
             environment.meterRegistry());
     Relays relays =

@@ -1,5 +1,6 @@
 package dev.tiller.broker;
 
+import dev.tiller.broker.request.RequestDispatcher;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.queue.runtime.QueueServiceSettings;
@@ -107,5 +108,10 @@ public record BrokerSettings(
                   + " must be positive")
               .formatted(maxPendingSendBytes, maxPendingCommitBytes, queueMemoryBytes));
     }
+  }
+
+  public RequestDispatcher.Settings getDispatcherSettings() {
+    return new RequestDispatcher.Settings(
+        router.frameSpacing(), maxPendingSendBytes, maxPendingCommitBytes);
   }
 }

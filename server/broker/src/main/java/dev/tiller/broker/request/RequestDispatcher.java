@@ -1,6 +1,5 @@
 package dev.tiller.broker.request;
 
-import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.broker.security.BuiltInPrincipal;
@@ -30,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes each request to the loop and the service that handle it. Shared by all loops. */
 public final class RequestDispatcher {
+  /** The broker settings of the same names. */
+  public record Settings(
+      FrameSpacing frameSpacing, long maxPendingSendBytes, long maxPendingCommitBytes) {}
+
   private final List<EventLoop> eventLoops;
   private final List<BrokerLoop> loops;
   private final List<LeaderChangeWatchers> watchersByLoop;
@@ -59,11 +62,11 @@ public final class RequestDispatcher {
       RequestForwarder forwarder,
       LeaderChangeLog leaderChanges,
       Catalog catalog,
-      BrokerSettings settings,
+      Settings settings,
       ClientResources resources,
       MeterRegistry meters) {
     this.resources = resources;
-    frameSpacing = settings.router().frameSpacing();
+    frameSpacing = settings.frameSpacing();
     eventLoops =
         Stream.concat(shardLoops.stream(), Stream.of(controlEventLoop)).distinct().toList();
     this.host = host;

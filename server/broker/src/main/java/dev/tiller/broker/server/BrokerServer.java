@@ -9,7 +9,7 @@ import dev.tiller.controller.agent.AvailabilityProbes;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.controller.backup.BackupEnvironment;
 import dev.tiller.protocol.wire.Failure;
-import dev.tiller.storage.DataDirectory;
+import dev.tiller.storage.directory.DataDirectory;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;

@@ -2,9 +2,9 @@ package dev.tiller.broker.server;
 
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.replication.store.HostStorage;
-import dev.tiller.storage.DataDirectory;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.directory.DataDirectory;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.IntervalFlushPacer;
 import dev.tiller.storage.wal.RecordHandler;

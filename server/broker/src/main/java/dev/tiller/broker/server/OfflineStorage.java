@@ -2,7 +2,7 @@ package dev.tiller.broker.server;
 
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.replication.store.HostStorage;
-import dev.tiller.storage.DataDirectory;
+import dev.tiller.storage.directory.DataDirectory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import org.slf4j.Logger;

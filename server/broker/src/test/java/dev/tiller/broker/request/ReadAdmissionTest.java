@@ -104,7 +104,7 @@ class ReadAdmissionTest {
             null,
             new LeaderChangeLog(loop::getMonotonicMs),
             null,
-            BrokerSettings.DEFAULT,
+            BrokerSettings.DEFAULT.getDispatcherSettings(),
             resources,
             new SimpleMeterRegistry());
     ConnectionHandler handler =

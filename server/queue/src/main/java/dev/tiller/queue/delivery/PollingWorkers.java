@@ -1,9 +1,9 @@
 package dev.tiller.queue.delivery;
 
 import dev.tiller.protocol.wire.WorkerGroup;
+import dev.tiller.queue.collection.QueueMaps;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.MemoryPool;

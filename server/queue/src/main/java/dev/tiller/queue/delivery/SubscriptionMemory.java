@@ -1,7 +1,7 @@
 package dev.tiller.queue.delivery;
 
 import dev.tiller.protocol.wire.Subscribe;
-import dev.tiller.queue.runtime.QueueMaps;
+import dev.tiller.queue.collection.QueueMaps;
 import dev.tiller.transport.MemoryPool;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.TransferResponse;
-import dev.tiller.queue.runtime.QueueMaps;
+import dev.tiller.queue.collection.QueueMaps;
 import dev.tiller.shard.ShardContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.queue.collection.QueueMaps;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.TailPartitionRow;
 import dev.tiller.queue.runtime.DependentTask;
-import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;

@@ -10,7 +10,7 @@ import dev.tiller.replication.format.RouteRange;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.CorruptionException;
-import dev.tiller.transport.Frames;
+import dev.tiller.transport.buffer.Frames;
 
 /** Creates, parses and converts the stored protobuf records. */
 public final class Records {

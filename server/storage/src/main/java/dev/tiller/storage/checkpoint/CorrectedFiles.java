@@ -3,7 +3,7 @@ package dev.tiller.storage.checkpoint;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
-import dev.tiller.storage.DataDirectory;
+import dev.tiller.storage.FileTrees;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -89,7 +89,7 @@ final class CorrectedFiles {
 
   private <T> T queryWithCopies(Function<CheckpointReader, T> query) throws IOException {
     Path view = directory.resolve("view");
-    DataDirectory.deleteRecursively(view);
+    FileTrees.deleteRecursively(view);
     storeLinker.accept(view);
     for (String name : copiedNames) {
       if (Files.deleteIfExists(view.resolve(name))) {

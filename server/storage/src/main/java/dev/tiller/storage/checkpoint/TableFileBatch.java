@@ -3,7 +3,7 @@ package dev.tiller.storage.checkpoint;
 import static dev.tiller.storage.checkpoint.RocksDbErrors.translateException;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.storage.DataDirectory;
+import dev.tiller.storage.FileTrees;
 import dev.tiller.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +52,7 @@ final class TableFileBatch implements BulkBatch {
   /** Deletes the files that an earlier process has left. */
   static void deleteFiles(Path storeDirectory) {
     try {
-      DataDirectory.deleteRecursively(storeDirectory.resolve(SUBDIRECTORY));
+      FileTrees.deleteRecursively(storeDirectory.resolve(SUBDIRECTORY));
     } catch (IOException e) {
       throw new StorageException("cannot delete the bulk batches in " + storeDirectory, e);
     }

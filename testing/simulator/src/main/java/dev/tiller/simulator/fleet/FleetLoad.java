@@ -13,7 +13,7 @@ import dev.tiller.verifier.load.RunContext;
 import dev.tiller.verifier.load.RunQueues;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.Event;
-import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.time.RunClock;
 import dev.tiller.verifier.verification.EffectSummary;
 import java.time.Duration;
 import java.util.ArrayList;

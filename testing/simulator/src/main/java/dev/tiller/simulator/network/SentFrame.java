@@ -11,7 +11,7 @@ import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.replication.peer.PeerFrame;
-import dev.tiller.transport.Frames;
+import dev.tiller.transport.buffer.Frames;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -16,7 +16,7 @@ import dev.tiller.verifier.load.Part;
 import dev.tiller.verifier.load.RunContext;
 import dev.tiller.verifier.load.RunQueues;
 import dev.tiller.verifier.measurement.BrokerUsage;
-import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.time.RunClock;
 import dev.tiller.verifier.workload.Schedule;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.tiller.verifier.attribution;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.internal.lease.GrantedMessage;
 import dev.tiller.protocol.waits.WaitSampler;
-import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.time.RunClock;
 import java.nio.ByteBuffer;
 
 /** The times of one delivery, in milliseconds from the start of the run. */

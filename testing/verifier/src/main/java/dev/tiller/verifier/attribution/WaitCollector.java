@@ -7,7 +7,7 @@ import dev.tiller.verifier.attribution.Samples.IncidentCount;
 import dev.tiller.verifier.attribution.Samples.Leadership;
 import dev.tiller.verifier.attribution.Samples.LoopUsage;
 import dev.tiller.verifier.attribution.Samples.WaitInterval;
-import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.time.RunClock;
 import dev.tiller.verifier.workload.Schedule;
 import java.util.ArrayList;
 import java.util.HashMap;

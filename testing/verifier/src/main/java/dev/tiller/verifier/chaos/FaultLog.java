@@ -1,6 +1,6 @@
 package dev.tiller.verifier.chaos;
 
-import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.time.RunClock;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;

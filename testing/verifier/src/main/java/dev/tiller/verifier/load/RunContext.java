@@ -3,7 +3,7 @@ package dev.tiller.verifier.load;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.verifier.attribution.DeliveryTrace;
 import dev.tiller.verifier.attribution.MessageTrace;
-import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.time.RunClock;
 import dev.tiller.verifier.workload.TrafficModel;
 import dev.tiller.verifier.workload.Workload;
 import java.nio.ByteBuffer;

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.localcluster.Futures;
+import dev.tiller.verifier.time.RunClock;
 import dev.tiller.verifier.workload.Schedule;
 import java.lang.management.ManagementFactory;
 import java.util.Collection;

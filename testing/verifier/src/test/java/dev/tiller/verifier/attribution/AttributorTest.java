@@ -9,7 +9,7 @@ import dev.tiller.protocol.wire.Wait.Stage;
 import dev.tiller.protocol.wire.WaitReport;
 import dev.tiller.verifier.attribution.Samples.Leadership;
 import dev.tiller.verifier.attribution.Samples.WaitInterval;
-import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.time.RunClock;
 import dev.tiller.verifier.workload.Schedule;
 import java.time.Duration;
 import java.util.HashMap;

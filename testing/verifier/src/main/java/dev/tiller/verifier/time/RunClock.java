@@ -1,4 +1,4 @@
-package dev.tiller.verifier.measurement;
+package dev.tiller.verifier.time;
 
 import dev.tiller.localcluster.Waiting;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package dev.tiller.storage;
+package dev.tiller.storage.directory;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;

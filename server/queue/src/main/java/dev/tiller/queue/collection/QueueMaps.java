@@ -1,4 +1,4 @@
-package dev.tiller.queue.runtime;
+package dev.tiller.queue.collection;
 
 import dev.tiller.protocol.RouteKeys;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;

@@ -1,5 +1,7 @@
-package dev.tiller.storage;
+package dev.tiller.storage.directory;
 
+import dev.tiller.storage.FileTrees;
+import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbSettings;
@@ -76,7 +78,7 @@ public final class StoreReplacement {
 
   private void deleteDurably(Path deleted) {
     try {
-      DataDirectory.deleteRecursively(deleted);
+      FileTrees.deleteRecursively(deleted);
       syncParent();
     } catch (IOException e) {
       throw new StorageException("cannot delete " + deleted, e);

@@ -1,7 +1,10 @@
-package dev.tiller.storage;
+package dev.tiller.storage.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.FileTrees;
+import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.ReadOnlyRocksDbStore;
@@ -16,11 +19,9 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -180,7 +181,7 @@ public final class DataDirectory implements AutoCloseable {
   private void createStoreIfAbsent() throws IOException {
     if (Files.notExists(store)) {
       Path temporary = root.resolve("store.tmp");
-      deleteRecursively(temporary);
+      FileTrees.deleteRecursively(temporary);
       Files.createDirectories(temporary.resolve(WAL_DIRECTORY));
       RocksDbCheckpointStore.create(temporary.resolve(CHECKPOINT_DIRECTORY));
       writeFormatVersion(temporary);
@@ -258,17 +259,6 @@ public final class DataDirectory implements AutoCloseable {
       createDirectoryDurably(parent);
       Files.createDirectories(directory);
       new LocalFileSystem(parent, false).syncDirectory();
-    }
-  }
-
-  /** Deletes {@code directory} and its content, if it exists. */
-  public static void deleteRecursively(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
     }
   }
 }

@@ -1,10 +1,13 @@
-package dev.tiller.storage;
+package dev.tiller.storage.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.FileTrees;
+import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
@@ -138,7 +141,7 @@ class DataDirectoryTest {
       String originalName, String replacementName, String expectedContent) throws IOException {
     Path store = root.resolve("store");
     DataDirectory.open(root).close();
-    DataDirectory.deleteRecursively(store.resolve("checkpoint"));
+    FileTrees.deleteRecursively(store.resolve("checkpoint"));
     createStore(store.resolve(originalName), "original");
     createStore(store.resolve(replacementName), "replacement");
 

@@ -1,4 +1,4 @@
-package dev.tiller.transport;
+package dev.tiller.transport.buffer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;

@@ -1,5 +1,6 @@
-package dev.tiller.storage;
+package dev.tiller.storage.directory;
 
+import dev.tiller.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
