@@ -37,7 +37,7 @@ public final class ProducerApi {
 
   private static CompletableFuture<?> openAnonymousSession(ApiRequest request) throws IOException {
     Optional<String> queue =
-        request.parseBody(input -> parseSingleField(input, "queue", JsonInput::readText));
+        request.parseBody(input -> input.readSingleField("queue", JsonInput::readText));
     return request.getClient().getLowLevelClient().openAnonymousSession(queue.orElse(null));
   }
 
@@ -65,7 +65,7 @@ public final class ProducerApi {
   private static CompletableFuture<?> openProducer(ApiRequest request) throws IOException {
     long previousEpoch =
         request
-            .parseBody(input -> parseSingleField(input, "previous_epoch", JsonInput::readLong))
+            .parseBody(input -> input.readSingleField("previous_epoch", JsonInput::readLong))
             .orElse(0L);
     return request.startWrite(
         () ->
@@ -76,7 +76,8 @@ public final class ProducerApi {
     long nextSequence =
         request.parseBody(
             input ->
-                parseSingleField(input, "next_sequence", JsonInput::readLong)
+                input
+                    .readSingleField("next_sequence", JsonInput::readLong)
                     .orElseThrow(() -> input.createError("\"next_sequence\" is required")));
     return request.startGuardedWrite(
         () ->
@@ -108,20 +109,6 @@ public final class ProducerApi {
         request.findLongParameter("epoch"),
         () -> admin.describeProducer(name).thenApply(ProducerInfo::epoch),
         epoch -> admin.deleteProducer(name, epoch));
-  }
-
-  private static <T> Optional<T> parseSingleField(
-      JsonInput input, String name, JsonInput.ObjectParser<T> valueParser) throws IOException {
-    Optional<T> value = Optional.empty();
-    for (String field = input.readNonNullFieldName();
-        field != null;
-        field = input.readNonNullFieldName()) {
-      if (!field.equals(name)) {
-        throw input.createUnknownFieldError(name);
-      }
-      value = Optional.of(valueParser.parseFields(input));
-    }
-    return value;
   }
 
   private static String getName(ApiRequest request) {

@@ -15,7 +15,6 @@ import dev.tiller.gateway.json.TopicJson;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The routes of topics and their subscriptions. */
@@ -55,7 +54,8 @@ public final class TopicApi {
     Duration window =
         request
             .parseBody(
-                input -> readOnlyField(input, "idempotency_window_ms", JsonInput::readMilliseconds))
+                input ->
+                    input.readSingleField("idempotency_window_ms", JsonInput::readMilliseconds))
             .orElse(null);
     TopicAdmin admin = getAdmin(request);
     String topic = getTopic(request);
@@ -78,7 +78,7 @@ public final class TopicApi {
   private static CompletableFuture<?> putSubscription(ApiRequest request) throws IOException {
     Map<String, String> filter =
         request
-            .parseBody(input -> readOnlyField(input, "header_equals", JsonInput::readHeaders))
+            .parseBody(input -> input.readSingleField("header_equals", JsonInput::readHeaders))
             .orElse(Map.of());
     TopicAdmin admin = getAdmin(request);
     String topic = getTopic(request);
@@ -98,21 +98,6 @@ public final class TopicApi {
         () ->
             getAdmin(request)
                 .deleteSubscription(getTopic(request), request.getPathParameter("queue")));
-  }
-
-  /** Reads an object that has no other field than {@code name}. */
-  private static <T> Optional<T> readOnlyField(
-      JsonInput input, String name, JsonInput.ObjectParser<T> valueParser) throws IOException {
-    Optional<T> value = Optional.empty();
-    for (String field = input.readNonNullFieldName();
-        field != null;
-        field = input.readNonNullFieldName()) {
-      if (!field.equals(name)) {
-        throw input.createUnknownFieldError(name);
-      }
-      value = Optional.of(valueParser.parseFields(input));
-    }
-    return value;
   }
 
   private static TopicAdmin getAdmin(ApiRequest request) {

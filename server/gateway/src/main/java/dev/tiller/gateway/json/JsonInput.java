@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -453,5 +454,18 @@ public final class JsonInput {
     if (!parser.hasToken(expected)) {
       throw createError("\"" + parser.currentName() + "\" must be " + description);
     }
+  }
+
+  /** Reads an object that has no other field than {@code name}. */
+  public <T> Optional<T> readSingleField(String name, ObjectParser<T> valueParser)
+      throws IOException {
+    Optional<T> value = Optional.empty();
+    for (String field = readNonNullFieldName(); field != null; field = readNonNullFieldName()) {
+      if (!field.equals(name)) {
+        throw createUnknownFieldError(name);
+      }
+      value = Optional.of(valueParser.parseFields(this));
+    }
+    return value;
   }
 }
