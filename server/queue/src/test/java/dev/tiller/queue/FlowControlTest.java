@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FlowControlTest {
   private static final OutgoingMessage LARGE_MESSAGE =
@@ -182,6 +184,36 @@ class FlowControlTest {
 
     cluster.loop.advanceMs(550);
     assertThat(lastSend.getFinalResponse().hasSend()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0.3, 1", "3000, 1.5, 2.5"})
+  void saturatedLoopStoresMoreThanItDeliversOnlyBehindAnOldTail(
+      long tailAgeMs, double minRatio, double maxRatio) {
+    cluster.sendToKeys(DISPATCH, "early", 300, 0);
+    cluster.loop.advanceMs(TestCluster.TIMING.tickMs());
+    cluster.sendToKeys(DISPATCH, "tail", 3000, 0);
+    cluster.loop.advanceMs(tailAgeMs);
+    cluster.loop.setPollDelayMs(5);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 10);
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    List<RecordingCall> sends = new ArrayList<>();
+    for (int sequence = 1; sequence <= 3000; sequence++) {
+      sends.add(producer.send(sequence, createMessage(DISPATCH, "k" + sequence, "x")));
+    }
+
+    int commitCount = 0;
+    while (commitCount < 500) {
+      for (Grant grant : worker.takeGrants()) {
+        worker.commit(grant);
+        worker.addCredit(1);
+        commitCount++;
+      }
+      cluster.loop.advanceMs(5);
+    }
+
+    assertThat((double) sends.stream().filter(RecordingCall::isEnded).count() / commitCount)
+        .isBetween(minRatio, maxRatio);
   }
 
   /** Sends about 50 rounds of messages, waits 400 ms, and returns the last send. */

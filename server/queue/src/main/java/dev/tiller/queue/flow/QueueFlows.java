@@ -3,7 +3,7 @@ package dev.tiller.queue.flow;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.EventLoop;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The flows of one queue on one shard, and the pressures that limit each. Owned by its loop. */
 final class QueueFlows {
@@ -38,8 +38,7 @@ final class QueueFlows {
 
   boolean hasOutputs;
 
-  /** Whether ready keys and credit are both waiting for the broker. */
-  BooleanSupplier deliveriesWaiting = () -> false;
+  Supplier<BacklogState> backlogState = () -> BacklogState.NOT_WAITING_FOR_BROKER;
 
   QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
     this.store = store;
@@ -52,13 +51,13 @@ final class QueueFlows {
             scheduler,
             TokenBucket.Role.FINISHING,
             store::getWritePressure,
-            deliveries.createQuotaSource(this::shouldLimitArrivals));
+            deliveries.createQuotaSource(this::getArrivalQuotaFactor));
     sends =
         new TokenBucket(
             scheduler,
             TokenBucket.Role.ADMITTING,
             this::getSendPressure,
-            deliveries.createQuotaSource(this::areDeliveriesWaiting));
+            deliveries.createQuotaSource(() -> backlogState.get().quotaFactor));
   }
 
   List<TokenBucket> listFlows() {
@@ -70,19 +69,16 @@ final class QueueFlows {
     return sends.isIdle()
         && arrivals.isIdle()
         && deliveries.isIdle()
-        && !areDeliveriesWaiting()
+        && backlogState.get() == BacklogState.NOT_WAITING_FOR_BROKER
         && remotePressure.getPressure() == 0
         && outputPressure.getPressure() == 0;
   }
 
-  private boolean areDeliveriesWaiting() {
-    return deliveriesWaiting.getAsBoolean();
-  }
-
   /** In a cycle of queues, deliveries that wait for their outputs' arrivals must not slow those. */
-  private boolean shouldLimitArrivals() {
-    return areDeliveriesWaiting()
-        && DESTINATION_GAIN * outputPressure.getPressure() < TokenBucket.MIN_PRESSURE;
+  private double getArrivalQuotaFactor() {
+    return DESTINATION_GAIN * outputPressure.getPressure() < TokenBucket.MIN_PRESSURE
+        ? backlogState.get().quotaFactor
+        : Double.POSITIVE_INFINITY;
   }
 
   private double getDeliveryPressure() {

@@ -8,8 +8,8 @@ import dev.tiller.queue.collection.QueueMaps;
 import dev.tiller.shard.ShardContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The flows of one shard's active queues, and the exchange of pressure between a queue and those
@@ -51,11 +51,11 @@ public final class ShardFlows {
   }
 
   /**
-   * Reports that a grant has to wait. For as long as {@code deliveriesWaiting} holds, the queue's
-   * sends and arrivals get only the tokens that its deliveries use.
+   * Reports that a grant has to wait. From now on, {@code backlogState} limits the queue's
+   * sends and arrivals by the tokens that its deliveries use.
    */
-  public void onGrantDelayed(int queueId, BooleanSupplier deliveriesWaiting) {
-    getFlows(queueId).deliveriesWaiting = deliveriesWaiting;
+  public void onGrantDelayed(int queueId, Supplier<BacklogState> backlogState) {
+    getFlows(queueId).backlogState = backlogState;
   }
 
   /** Returns whether the loop is saturated, and its delay can explain a lease's duration. */

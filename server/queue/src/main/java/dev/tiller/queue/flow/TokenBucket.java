@@ -1,7 +1,6 @@
 package dev.tiller.queue.flow;
 
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
@@ -84,10 +83,10 @@ public final class TokenBucket {
   }
 
   /**
-   * Returns a source of quotas for another flow. While {@code condition} holds, each is what this
-   * flow was charged since the previous one.
+   * Returns a source of quotas for another flow. Each is what this flow was charged since the
+   * previous one, times the current factor. An infinite factor means no limit.
    */
-  LongSupplier createQuotaSource(BooleanSupplier condition) {
+  LongSupplier createQuotaSource(DoubleSupplier factorSource) {
     return new LongSupplier() {
       private long reportedBytes;
 
@@ -95,7 +94,8 @@ public final class TokenBucket {
       public long getAsLong() {
         long quotaBytes = totalChargedBytes - reportedBytes;
         reportedBytes = totalChargedBytes;
-        return condition.getAsBoolean() ? quotaBytes : NO_LIMIT;
+        double factor = factorSource.getAsDouble();
+        return Double.isInfinite(factor) ? NO_LIMIT : (long) (factor * quotaBytes);
       }
     };
   }

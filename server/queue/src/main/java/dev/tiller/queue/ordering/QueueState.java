@@ -136,6 +136,17 @@ public final class QueueState {
     return tail == null ? 0 : tail.waitingCount;
   }
 
+  /** Returns an upper bound on the age of the tail's messages, or 0 if it has none. */
+  public long getTailAgeMs(long wallClockMs) {
+    long ageMs = 0;
+    for (TailPartition partition : getPartitions()) {
+      if (partition.getWaitingCount() > 0) {
+        ageMs = Math.max(ageMs, wallClockMs - partition.headStoredAtMs);
+      }
+    }
+    return ageMs;
+  }
+
   /** Returns about how many keys workers could take now, those in the tail included. */
   public long estimateAvailableKeyCount() {
     return readyKeys.size() + getTailLength();

@@ -58,7 +58,7 @@ class FlowSchedulerTest {
             scheduler,
             TokenBucket.Role.ADMITTING,
             () -> 0,
-            deliveries.createQuotaSource(condition::get)),
+            deliveries.createQuotaSource(() -> condition.get() ? 1 : Double.POSITIVE_INFINITY)),
         1000,
         1000);
     loop.runUntilIdle();
