@@ -185,6 +185,22 @@ class WorkerTest {
   }
 
   @Test
+  void largeCommitsThatNeverFillTheWindowAddNoCredit() {
+    configureWorker("a")
+        .concurrency(500)
+        .start((message, transaction) -> transaction.send("b", null, new byte[1 << 20]));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+
+    for (int count = 1; count <= 100; count++) {
+      cluster.deliverGrants(subscription, 1000, createGrant(QUEUE_A, count, "x"));
+      cluster.loop.advanceMs(30);
+      cluster.takeCalls(COMMIT).forEach(cluster::acceptCall);
+    }
+
+    assertThat(takeAddedCredit()).isLessThanOrEqualTo(100);
+  }
+
+  @Test
   void slowHandlersReachTheFullConcurrency() {
     startManualWorker(configureWorker("a").concurrency(500));
     Call subscription = cluster.takeCall(SUBSCRIBE);

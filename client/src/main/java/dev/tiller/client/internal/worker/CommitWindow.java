@@ -37,13 +37,18 @@ final class CommitWindow {
    * Calls {@code sender} now or in its turn, with an action to run when the commit has its result.
    */
   void submitCommit(long sizeBytes, Consumer<Runnable> sender) {
-    lastCommitLarge = sizeBytes > windowBytes / SMALL_COMMIT_DIVISOR;
+    lastCommitLarge = isLarge(sizeBytes);
     if (!lastCommitLarge) {
       sender.accept(() -> {});
     } else {
       waitingCommits.add(new WaitingCommit(sizeBytes, sender));
       sendWaitingCommits();
     }
+  }
+
+  /** Returns how many commits of {@code sizeBytes} may be in flight. */
+  long countFittingCommits(long sizeBytes) {
+    return isLarge(sizeBytes) ? windowBytes / sizeBytes : Long.MAX_VALUE;
   }
 
   boolean wasLastCommitLarge() {
@@ -56,6 +61,10 @@ final class CommitWindow {
 
   void discardWaitingCommits() {
     waitingCommits.clear();
+  }
+
+  private boolean isLarge(long sizeBytes) {
+    return sizeBytes > windowBytes / SMALL_COMMIT_DIVISOR;
   }
 
   private void sendWaitingCommits() {

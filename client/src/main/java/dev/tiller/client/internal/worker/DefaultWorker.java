@@ -77,10 +77,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
             settings.leaseMs());
     slowStart =
         new SlowStart(
-            context.getLoop(),
-            settings.concurrency(),
-            commitWindow::hasWaitingCommits,
-            subscriptions::addCapacity);
+            context.getLoop(), settings.concurrency(), commitWindow, subscriptions::addCapacity);
     runLengthEstimator =
         new RunLengthEstimator(context.getTuning().targetRunMs(), settings.maxRunLength());
   }
@@ -260,7 +257,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
         subscriptions.releaseSlot(run.getOrigin());
       }
       run.onExecutionEnded();
-      slowStart.onHandlerEnded();
+      slowStart.onHandlerEnded(execution);
     }
     subscriptions.setRunLength(runLengthEstimator.getRunLength());
     subscriptions.allocateCredit();

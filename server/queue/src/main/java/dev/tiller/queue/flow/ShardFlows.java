@@ -51,8 +51,8 @@ public final class ShardFlows {
   }
 
   /**
-   * Reports that a grant has to wait. From now on, {@code backlogState} limits the queue's
-   * sends and arrivals by the tokens that its deliveries use.
+   * Reports that a grant has to wait. From now on, {@code backlogState} limits the queue's sends
+   * and arrivals by the tokens that its deliveries use.
    */
   public void onGrantDelayed(int queueId, Supplier<BacklogState> backlogState) {
     getFlows(queueId).backlogState = backlogState;
