@@ -98,6 +98,7 @@ final class QueueShard implements KeyListener {
   private final LeaseTable leases;
   private final IsolationLocks isolationLocks;
   private final CommitWriter commitWriter;
+  private final KeyStates states;
   private final CommitHandler commitHandler;
   private final DeadLetterMover deadLetterMover;
   private final Subscriptions subscriptions;
@@ -119,7 +120,7 @@ final class QueueShard implements KeyListener {
     retirer = new ShardRetirer(runtime, metadata);
     absorber = new ShardAbsorber(runtime, metadata);
     keys = new KeyTable(runtime, metadata, this);
-    KeyStates states = new KeyStates(runtime, keys);
+    states = new KeyStates(runtime, keys);
     editor = new KeyEditor(runtime, metadata, keys, states, loadSampler);
 
     tailAdmitter = new TailAdmitter(runtime, metadata, keys, states, editor.getTails(), this);
@@ -278,6 +279,7 @@ final class QueueShard implements KeyListener {
   }
 
   void beforeSeal() {
+    states.prefetchDeferredKeys();
     subscriptions.beforeSeal();
     components.forEach(ShardComponent::beforeSeal);
     keys.writeDirtyRows();

@@ -1,5 +1,7 @@
 package dev.tiller.queue.ordering;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.AbsentRowDetector;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes the application state of keys, through the loop's {@link StateCache}. */
 public final class KeyStates {
   private static final int TAIL_PREFETCH_PAGES = 16;
+  private static final int MAX_DEFERRED_KEYS = 32;
 
   private final RowStore store;
   private final QueueTable queues;
@@ -29,6 +32,14 @@ public final class KeyStates {
 
   /** The reads whose results may be cached, by route key. A write removes the read of its key. */
   private final Long2ObjectOpenHashMap<StateRead> currentReads = new Long2ObjectOpenHashMap<>();
+
+  /** The keys of {@link #prefetchState}, whose misses in the CPU's cache overlap in a group. */
+  private final List<KeyEntry> deferredKeys = new ArrayList<>();
+
+  private final long[] deferredHashes = new long[MAX_DEFERRED_KEYS];
+
+  /** The last batch in which {@link #prefetchState} has found a state in memory. */
+  private long deferringBatch;
 
   private @Nullable SharedBuffer foundState;
 
@@ -53,6 +64,13 @@ public final class KeyStates {
 
   /** Returns whether memory determines the key's newest state, for {@link #getFoundState}. */
   public boolean findState(KeyEntry entry) {
+    if (!deferredKeys.isEmpty()) {
+      prefetchDeferredKeys();
+    }
+    return lookUpState(entry);
+  }
+
+  private boolean lookUpState(KeyEntry entry) {
     foundState = null;
     if (entry.unkeyed || !entry.queue.counts.getHasStates()) {
       return true;
@@ -74,7 +92,7 @@ public final class KeyStates {
 
   /**
    * Returns the state that {@link #findState} found, or null if the key has none. The view is valid
-   * until the task ends or a row is written.
+   * until the task ends, a row is written or another state is looked up.
    */
   public @Nullable SharedBuffer getFoundState() {
     return foundState;
@@ -85,11 +103,36 @@ public final class KeyStates {
    * batch that stores its message. Does nothing for a key that waits behind a backlog.
    */
   public void prefetchState(KeyEntry entry) {
-    if (currentReads.size() < maxPrefetchCount
-        && entry.queue.getReadyKeyCount() < maxPrefetchCount
-        && needsPrefetch(entry)) {
-      store.getBeforeSeal(getRowKey(entry), registerRead(entry, null));
+    if (entry.unkeyed || entry.queue.getReadyKeyCount() >= maxPrefetchCount) {
+      return;
     }
+    // A batch's first read starts at once, because only an open batch can wait for it.
+    if (deferringBatch != store.getOpenBatch()) {
+      deferringBatch = tryStartPrefetch(entry) ? 0 : store.getOpenBatch();
+      return;
+    }
+    deferredHashes[deferredKeys.size()] = StateCache.computeHash(cacheNamespace, entry.routeKey);
+    deferredKeys.add(entry);
+    if (deferredKeys.size() == MAX_DEFERRED_KEYS) {
+      prefetchDeferredKeys();
+    }
+  }
+
+  /** Finishes the calls of {@link #prefetchState}. */
+  public void prefetchDeferredKeys() {
+    cache.prefetchRecords(deferredHashes, deferredKeys.size());
+    for (int index = 0; index < deferredKeys.size(); index++) {
+      tryStartPrefetch(deferredKeys.get(index));
+    }
+    deferredKeys.clear();
+  }
+
+  private boolean tryStartPrefetch(KeyEntry entry) {
+    if (currentReads.size() >= maxPrefetchCount || !needsPrefetch(entry)) {
+      return false;
+    }
+    store.getBeforeSeal(getRowKey(entry), registerRead(entry, null));
+    return true;
   }
 
   /** Starts reading the small state of a key whose message is about to leave a tail. */
@@ -101,7 +144,7 @@ public final class KeyStates {
 
   private boolean needsPrefetch(KeyEntry entry) {
     return entry.queue.getMaxStateBytes() <= maxPrefetchedStateBytes
-        && !findState(entry)
+        && !lookUpState(entry)
         && !currentReads.containsKey(entry.routeKey);
   }
 
@@ -110,6 +153,7 @@ public final class KeyStates {
    * which may run inline.
    */
   public void readState(KeyEntry entry, RowStore.ReadCallback callback) {
+    prefetchDeferredKeys();
     StateRead read = currentReads.get(entry.routeKey);
     if (read != null && read.entry == entry && read.callback == null) {
       read.callback = callback;

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
 public final class RowFilter {
   private static final int MAX_WORD_COUNT = 1 << 24;
   private static final int BIT_INDEX_BITS = 6;
+  private static final int MAX_PENDING_KEYS = 32;
 
   private final int wordCount;
   private long[] words = {};
+
+  /** Keys are added in groups, so that the cache misses of their words overlap. */
+  private final long[] pendingHashes = new long[MAX_PENDING_KEYS];
+
+  private int pendingCount;
   private long setBitCount;
   private long generation;
 
@@ -34,15 +40,26 @@ public final class RowFilter {
         account = null;
       }
     }
-    long hash = HashCommon.murmurHash3(filterKey);
-    int index = getWordIndex(hash);
-    long newBits = getBitMask(hash) & ~words[index];
-    words[index] |= newBits;
-    setBitCount += Long.bitCount(newBits);
+    pendingHashes[pendingCount++] = HashCommon.murmurHash3(filterKey);
+    if (pendingCount == MAX_PENDING_KEYS) {
+      addPendingKeys();
+    }
+  }
+
+  private void addPendingKeys() {
+    for (int pendingIndex = 0; pendingIndex < pendingCount; pendingIndex++) {
+      long hash = pendingHashes[pendingIndex];
+      int index = getWordIndex(hash);
+      long newBits = getBitMask(hash) & ~words[index];
+      words[index] |= newBits;
+      setBitCount += Long.bitCount(newBits);
+    }
+    pendingCount = 0;
   }
 
   /** Returns false only if {@code filterKey} has not been added in the current generation. */
   public boolean mayContainKey(long filterKey) {
+    addPendingKeys();
     long hash = HashCommon.murmurHash3(filterKey);
     return words.length > 0 && (getBitMask(hash) & ~words[getWordIndex(hash)]) == 0;
   }
@@ -54,6 +71,7 @@ public final class RowFilter {
 
   /** Starts an empty generation if half of the bits are set, which is 13% false positives. */
   public void clearIfSaturated() {
+    addPendingKeys();
     if (setBitCount > (long) wordCount * Long.SIZE / 2) {
       words = new long[0];
       setBitCount = 0;

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Caches key states, and their absence, without an object per entry: records are appended to a ring
  * of byte arrays, which overwrites the oldest, and a set-associative index holds their positions.
- * Memory is allocated on first use. Owned by one loop.
+ * Memory is allocated on first use. Small records are stored in groups, so that their misses in the
+ * CPU's cache overlap. Owned by one loop.
  *
  * <pre>record = routeKey:8 namespace:4 lengths:4 key state</pre>
  */
@@ -44,6 +45,12 @@ public final class StateCache {
 
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
 
+  private static final int MAX_PENDING_RECORDS = 32;
+  private static final int MAX_PENDING_RECORD_BYTES = 256;
+
+  /** A prefetch loads a record's start and this offset, where a small record ends. */
+  private static final int PREFETCH_OFFSET = 80;
+
   private final int bucketCount;
 
   /** A power of two. */
@@ -53,6 +60,16 @@ public final class StateCache {
   private final @Nullable SharedBuffer[] chunkViews;
   private final long ringBytes;
   private long[] slots = {};
+
+  /** The records that wait to be stored, at multiples of {@link #MAX_PENDING_RECORD_BYTES}. */
+  private byte[] pendingRecords = {};
+
+  private final long[] pendingHashes = new long[MAX_PENDING_RECORDS];
+  private int pendingCount;
+
+  @SuppressWarnings("unused") // It keeps the compiler from removing the loads that prefetch.
+  private long prefetchSum;
+
   private long writePosition;
   private long foundPosition;
   private int foundLength;
@@ -78,6 +95,9 @@ public final class StateCache {
 
   /** Looks up the state of {@code key}. {@link #getFoundState} returns one that was found. */
   public RowLookup findState(int namespace, long routeKey, byte[] key) {
+    if (pendingCount > 0) {
+      storePendingRecords();
+    }
     long hash = computeHash(namespace, routeKey);
     long position = slots.length == 0 ? 0 : getPosition(slots[chooseSlot(hash)], hash);
     if (writePosition - position > ringBytes) {
@@ -98,7 +118,7 @@ public final class StateCache {
     return foundLength == ABSENT_LENGTH ? RowLookup.ABSENT : RowLookup.FOUND;
   }
 
-  /** Returns a view of the state that was last found, valid until the next {@link #putState}. */
+  /** Returns a view of the state that was last found, valid until the next put or lookup. */
   public SharedBuffer getFoundState() {
     // An empty state at the end of a chunk has the position of the next chunk.
     return foundLength == 0
@@ -111,18 +131,67 @@ public final class StateCache {
   public void putState(int namespace, long routeKey, byte[] key, @Nullable SharedBuffer state) {
     if (slots.length == 0) {
       slots = new long[bucketCount * SLOTS_PER_BUCKET];
+      pendingRecords = new byte[MAX_PENDING_RECORDS * MAX_PENDING_RECORD_BYTES];
     }
     long hash = computeHash(namespace, routeKey);
     int recordBytes = HEADER_BYTES + key.length + (state == null ? 0 : state.getLength());
+    if (recordBytes <= Math.min(MAX_PENDING_RECORD_BYTES, chunkBytes)) {
+      int offset = pendingCount * MAX_PENDING_RECORD_BYTES;
+      writeRecord(pendingRecords, offset, namespace, routeKey, key, state);
+      pendingHashes[pendingCount++] = hash;
+      if (pendingCount == MAX_PENDING_RECORDS) {
+        storePendingRecords();
+      }
+      return;
+    }
+    storePendingRecords();
+    if (recordBytes > chunkBytes || key.length > KEY_LENGTH_MASK) {
+      slots[chooseSlot(hash)] = hash & TAG_MASK;
+    } else {
+      long position = assignPosition(hash, recordBytes);
+      writeRecord(getChunk(position), getOffset(position), namespace, routeKey, key, state);
+    }
+  }
+
+  /** Loads the slots and then the records of {@code count} keys into the CPU's cache. */
+  public void prefetchRecords(long[] hashes, int count) {
+    if (slots.length == 0) {
+      return;
+    }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int firstSlot = getFirstSlot(hashes[index]);
+      sum += slots[firstSlot] + slots[firstSlot + SLOTS_PER_BUCKET - 1];
+    }
+    for (int index = 0; index < count; index++) {
+      long position = getPosition(slots[chooseSlot(hashes[index])], hashes[index]);
+      if (writePosition - position <= ringBytes) {
+        byte[] chunk = getChunk(position);
+        int offset = getOffset(position);
+        sum += chunk[offset] + chunk[Math.min(offset + PREFETCH_OFFSET, chunkBytes - 1)];
+      }
+    }
+    prefetchSum = sum;
+  }
+
+  private void storePendingRecords() {
+    prefetchRecords(pendingHashes, pendingCount);
+    for (int index = 0; index < pendingCount; index++) {
+      int offset = index * MAX_PENDING_RECORD_BYTES;
+      int recordBytes = getRecordBytes(pendingRecords, offset);
+      long position = assignPosition(pendingHashes[index], recordBytes);
+      System.arraycopy(pendingRecords, offset, getChunk(position), getOffset(position), recordBytes);
+    }
+    pendingCount = 0;
+  }
+
+  /** Returns the position for a key's record, to which its slot then refers. */
+  private long assignPosition(long hash, int recordBytes) {
     int slot = chooseSlot(hash);
     long position = getPosition(slots[slot], hash);
-    if (recordBytes > chunkBytes || key.length > KEY_LENGTH_MASK) {
-      position = 0;
-    } else {
-      position = canOverwrite(position, recordBytes) ? position : allocateRecord(recordBytes);
-      writeRecord(position, namespace, routeKey, key, state);
-    }
+    position = canOverwrite(position, recordBytes) ? position : allocateRecord(recordBytes);
     slots[slot] = (position << TAG_BITS) | (hash & TAG_MASK);
+    return position;
   }
 
   /**
@@ -130,18 +199,22 @@ public final class StateCache {
    * record is replaced at the end of the ring, which approximates LRU eviction.
    */
   private boolean canOverwrite(long position, int recordBytes) {
-    if (writePosition - position > ringBytes / 4 * 3) {
-      return false;
-    }
-    int lengths = (int) INTS.get(getChunk(position), getOffset(position) + LENGTHS_OFFSET);
-    return HEADER_BYTES + (lengths & KEY_LENGTH_MASK) + Math.max(0, lengths >> KEY_LENGTH_BITS)
-        >= recordBytes;
+    return writePosition - position <= ringBytes / 4 * 3
+        && getRecordBytes(getChunk(position), getOffset(position)) >= recordBytes;
+  }
+
+  private static int getRecordBytes(byte[] array, int offset) {
+    int lengths = (int) INTS.get(array, offset + LENGTHS_OFFSET);
+    return HEADER_BYTES + (lengths & KEY_LENGTH_MASK) + Math.max(0, lengths >> KEY_LENGTH_BITS);
+  }
+
+  private int getFirstSlot(long hash) {
+    return (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
   }
 
   /** Returns the slot with the same tag, or else the oldest. */
   private int chooseSlot(long hash) {
-    int firstSlot =
-        (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
+    int firstSlot = getFirstSlot(hash);
     int oldestSlot = firstSlot;
     for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
       if (hasTag(slots[slot], hash)) {
@@ -161,10 +234,8 @@ public final class StateCache {
     return position;
   }
 
-  private void writeRecord(
-      long position, int namespace, long routeKey, byte[] key, @Nullable SharedBuffer state) {
-    byte[] chunk = getChunk(position);
-    int offset = getOffset(position);
+  private static void writeRecord(
+      byte[] chunk, int offset, int namespace, long routeKey, byte[] key, @Nullable SharedBuffer state) {
     int stateLength = state == null ? ABSENT_LENGTH : state.getLength();
     LONGS.set(chunk, offset, routeKey);
     INTS.set(chunk, offset + NAMESPACE_OFFSET, namespace);
@@ -203,7 +274,8 @@ public final class StateCache {
     return ((slotValue ^ hash) & TAG_MASK) == 0;
   }
 
-  private static long computeHash(int namespace, long routeKey) {
+  /** Returns a key's hash, for {@link #prefetchRecords}. */
+  public static long computeHash(int namespace, long routeKey) {
     return HashCommon.murmurHash3(routeKey + namespace);
   }
 }
