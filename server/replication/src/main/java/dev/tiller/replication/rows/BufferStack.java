@@ -26,12 +26,12 @@ public final class BufferStack {
     buffers.add(memory.createBuffer());
   }
 
-  /** Applies the current mutation as {@code type}. A series must end with {@link #reportGrowth}. */
-  void applyMutation(MutationType type, MutationDecoder mutation) {
-    buffers.get(0).applyMutation(type, mutation);
+  /** Applies {@code mutations} in order. A series must end with {@link #reportGrowth}. */
+  void applyMutations(List<RowMutation> mutations) {
+    buffers.get(0).applyMutations(mutations);
   }
 
-  /** Does the same for a list. A value of {@code minReferencedBytes} stays at {@code location}. */
+  /** Applies the current mutation of a list. A value of {@code minReferencedBytes} stays at {@code location}. */
   void applyListMutation(
       MutationDecoder mutation, PayloadLocation location, int minReferencedBytes) {
     buffers.get(0).applyListMutation(mutation, location, minReferencedBytes);

@@ -1,5 +1,7 @@
 package dev.tiller.replication.rows;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.shard.mutation.RangeChange;
@@ -22,6 +24,9 @@ public final class CommittedEntryBuffer {
 
   private static final int MUTATION_OVERHEAD_BYTES = 48;
 
+  /** This many mutations are applied together, which overlaps their cache misses. */
+  private static final int MAX_GROUP_SIZE = 32;
+
   private record HeldEntry(SharedBuffer payload, long firstPosition, long endPosition, long time) {
     long getOverheadBytes() {
       return ENTRY_OVERHEAD_BYTES + MUTATION_OVERHEAD_BYTES * (endPosition - firstPosition);
@@ -33,6 +38,7 @@ public final class CommittedEntryBuffer {
   private final BufferStack buffers;
   private final BufferMemory memory;
   private final MutationDecoder decoder = new MutationDecoder();
+  private final List<RowMutation> group = new ArrayList<>();
   private final MutationMarks marks = new MutationMarks();
   private final PayloadCompactor compactor = new PayloadCompactor(marks, decoder);
   private final Long2ObjectLinkedOpenHashMap<HeldEntry> entriesByIndex =
@@ -138,9 +144,13 @@ public final class CommittedEntryBuffer {
         MutationType type =
             decoder.isOmitted() ? null : marks.resolveMutation(position, decoder.getType());
         if (type != null && !decoder.isListMutation()) {
-          buffers.applyMutation(type, decoder);
+          group.add(new RowMutation(type, decoder));
+          if (group.size() == MAX_GROUP_SIZE) {
+            applyGroup();
+          }
         }
       }
+      applyGroup();
       buffers.reportGrowth();
     }
   }
@@ -195,6 +205,11 @@ public final class CommittedEntryBuffer {
   public void trimCapacity() {
     marks.trimCapacity();
     decoder.clear();
+  }
+
+  private void applyGroup() {
+    buffers.applyMutations(group);
+    group.clear();
   }
 
   private void removeOldestEntry() {

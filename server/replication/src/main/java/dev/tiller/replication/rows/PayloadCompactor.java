@@ -43,12 +43,21 @@ final class PayloadCompactor {
     }
     MutationEncoder.beginPayload(writer);
     decoder.reset(payload);
+    // The keys and values of consecutive mutations are adjacent, so each run needs one copy.
+    int runOffset = 0;
+    int runBytes = 0;
     for (int index = 0; decoder.readMutation(); index++) {
-      if (!omissions.get(index)) {
-        writer.writeBytes(
-            payload, decoder.getKeyOffset(), decoder.getKeyLength() + decoder.getValueLength());
+      if (omissions.get(index)) {
+        continue;
       }
+      if (decoder.getKeyOffset() != runOffset + runBytes) {
+        writer.writeBytes(payload, runOffset, runBytes);
+        runOffset = decoder.getKeyOffset();
+        runBytes = 0;
+      }
+      runBytes += decoder.getKeyLength() + decoder.getValueLength();
     }
+    writer.writeBytes(payload, runOffset, runBytes);
     decoder.reset(payload);
     int splitOffset =
         MutationEncoder.writeMarkers(writer, decoder.getCutNumber(), decoder.getRangeChange());

@@ -24,33 +24,33 @@ final class RowRecords {
     return arena.getSizeBytes();
   }
 
-  /** Copies the key and value of the decoder's current mutation, and returns their address. */
-  int addRecord(MutationType type, MutationDecoder mutation) {
+  /** Copies the key and value of {@code mutation}, and returns their address. */
+  int addRecord(MutationType type, RowMutation mutation) {
     int address =
-        arena.allocateBlock(HEADER_BYTES + mutation.getKeyLength() + mutation.getValueLength());
+        arena.allocateBlock(HEADER_BYTES + mutation.keyLength + mutation.valueLength);
     overwriteRecord(address, type, mutation);
     return address;
   }
 
-  void overwriteRecord(int address, MutationType type, MutationDecoder mutation) {
-    int keyLength = mutation.getKeyLength();
-    int valueLength = mutation.getValueLength();
+  void overwriteRecord(int address, MutationType type, RowMutation mutation) {
+    int keyLength = mutation.keyLength;
+    int valueLength = mutation.valueLength;
     byte[] chunk = arena.getChunk(address);
     int offset = Arena.getOffset(address);
     ByteArrays.putInt(chunk, offset, valueLength);
     ByteArrays.putUnsignedShort(chunk, offset + KEY_LENGTH_OFFSET, keyLength);
     chunk[offset + TYPE_OFFSET] = type.getCode();
     int keyOffset = offset + HEADER_BYTES;
-    SharedBuffer payload = mutation.getPayload();
-    payload.getBytes(mutation.getKeyOffset(), chunk, keyOffset, keyLength);
-    payload.getBytes(mutation.getValueOffset(), chunk, keyOffset + keyLength, valueLength);
+    SharedBuffer payload = mutation.payload;
+    payload.getBytes(mutation.keyOffset, chunk, keyOffset, keyLength);
+    payload.getBytes(mutation.valueOffset, chunk, keyOffset + keyLength, valueLength);
   }
 
-  /** Returns whether {@link #overwriteRecord} may put the current mutation into this record. */
-  boolean canOverwriteRecord(int address, MutationDecoder mutation) {
-    int prefixBytes = HEADER_BYTES + mutation.getKeyLength();
+  /** Returns whether {@link #overwriteRecord} may put {@code mutation} into this record. */
+  boolean canOverwriteRecord(int address, RowMutation mutation) {
+    int prefixBytes = HEADER_BYTES + mutation.keyLength;
     return Arena.getBlockBytes(prefixBytes + getValueLength(address))
-        == Arena.getBlockBytes(prefixBytes + mutation.getValueLength());
+        == Arena.getBlockBytes(prefixBytes + mutation.valueLength);
   }
 
   void removeRecord(int address) {

@@ -1,5 +1,6 @@
 package dev.tiller.replication.rows;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.MutationDecoder;
@@ -37,7 +38,7 @@ final class Payloads {
 
   static void applyMutations(BufferStack buffers, MutationDecoder decoder) {
     while (decoder.readMutation()) {
-      buffers.applyMutation(decoder.getType(), decoder);
+      buffers.applyMutations(List.of(new RowMutation(decoder.getType(), decoder)));
       buffers.reportGrowth();
     }
   }
