@@ -1,5 +1,6 @@
 package dev.tiller.protocol;
 
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
@@ -53,7 +54,7 @@ public final class FrameBatcher {
     scheduleFrame(frame.getPosition() - startOffset + answeredBytes);
   }
 
-  public void addDeliveries(long requestId, SubscriptionStatus status, SharedBuffer grants) {
+  public void addDeliveries(long requestId, SubscriptionStatus status, EncodedGrants grants) {
     int startOffset =
         makeRoom(
             (long) ResponseReader.HEADER_BYTES

@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.packed.TransferView;
@@ -67,7 +68,7 @@ final class TransferCall implements Call {
   }
 
   @Override
-  public void sendDeliveries(SubscriptionStatus status, SharedBuffer grants) {
+  public void sendDeliveries(SubscriptionStatus status, EncodedGrants grants) {
     call.sendDeliveries(status, grants);
   }
 

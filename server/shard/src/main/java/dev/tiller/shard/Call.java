@@ -1,5 +1,6 @@
 package dev.tiller.shard;
 
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.GrantWriter;
@@ -74,7 +75,7 @@ public interface Call {
   }
 
   /** Sends a subscription {@code grants}, borrowed from a {@link GrantWriter}. The call goes on. */
-  void sendDeliveries(SubscriptionStatus status, SharedBuffer grants);
+  void sendDeliveries(SubscriptionStatus status, EncodedGrants grants);
 
   /** Returns whether the caller reads so slowly that no more deliveries should be made for now. */
   default boolean isBackPressured() {

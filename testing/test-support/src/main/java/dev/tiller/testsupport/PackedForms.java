@@ -1,5 +1,6 @@
 package dev.tiller.testsupport;
 
+import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.GrantView;
@@ -106,7 +107,7 @@ public final class PackedForms {
   public static void sendDeliveries(Call call, DeliveriesOrBuilder deliveries) {
     GrantWriter writer = new GrantWriter();
     deliveries.getGrantsList().forEach(grant -> writeGrant(writer, grant));
-    SharedBuffer grants = writer.finish();
+    EncodedGrants grants = writer.finish();
     int returnedCredit =
         deliveries.hasReturnedCredit()
             ? deliveries.getReturnedCredit()

@@ -1,5 +1,6 @@
 package dev.tiller.testsupport;
 
+import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.Message;
 import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.ProtobufRequest;
@@ -131,9 +132,9 @@ public final class RecordingCall implements Call {
   }
 
   @Override
-  public void sendDeliveries(SubscriptionStatus status, SharedBuffer grants) {
+  public void sendDeliveries(SubscriptionStatus status, EncodedGrants grants) {
     if (!isEnded()) {
-      Deliveries deliveries = PackedForms.unpackDeliveries(status, grants);
+      Deliveries deliveries = PackedForms.unpackDeliveries(status, grants.copyBytes());
       responses.add(deliveries);
       deliveriesListener.accept(deliveries);
       sendFrame(writer -> FrameItems.writeDeliveries(writer, requestId, status, grants));

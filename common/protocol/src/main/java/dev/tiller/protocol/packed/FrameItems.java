@@ -39,12 +39,11 @@ public final class FrameItems {
     Fields.setSize(frame, sizeOffset);
   }
 
-  /** {@code grants} comes from a {@link GrantWriter}. */
   public static void writeDeliveries(
-      BufferWriter frame, long requestId, SubscriptionStatus status, SharedBuffer grants) {
+      BufferWriter frame, long requestId, SubscriptionStatus status, EncodedGrants grants) {
     int sizeOffset = startResponse(frame, ResponseReader.DELIVERIES_TYPE, requestId);
     status.writeTo(frame);
-    frame.writeBytes(grants);
+    grants.writeTo(frame);
     Fields.setSize(frame, sizeOffset);
   }
 

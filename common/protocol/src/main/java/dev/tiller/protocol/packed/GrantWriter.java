@@ -1,5 +1,8 @@
 package dev.tiller.protocol.packed;
 
+import static java.util.Objects.requireNonNull;
+import dev.tiller.transport.buffer.BufferPool;
+import dev.tiller.transport.buffer.FrameParts;
 import com.google.protobuf.ByteString;
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
@@ -8,12 +11,22 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes grants into a pooled buffer, each as its size (i32) and the fields of a {@link
+ * Encodes grants, each as its size (i32) and the fields of a {@link
  * GrantView}. Not thread-safe.
  */
 public final class GrantWriter {
-  private final BufferWriter writer = new BufferWriter();
+  /** A smaller message is cheaper to copy than to retain. */
+  private static final int MIN_RETAINED_BYTES = 512;
+
+  private static final int MIN_EXPECTED_BYTES = 2 << 10;
+
+  private @Nullable FrameParts parts;
+  private int expectedBytes = MIN_EXPECTED_BYTES;
   private int sizeOffset;
+
+  /** The size of {@link #parts} up to the last grant's first field. */
+  private int grantStartBytes;
+
   private int grantCount;
 
   /** Starts a grant, to which at least one message must be added. */
@@ -24,8 +37,13 @@ public final class GrantWriter {
       boolean isolated,
       String timerName,
       @Nullable SharedBuffer state) {
+    if (parts == null) {
+      parts = new FrameParts(expectedBytes);
+    }
+    BufferWriter writer = parts.getWriter();
     grantCount++;
     sizeOffset = writer.reserveBytes(Integer.BYTES);
+    grantStartBytes = parts.getSizeBytes();
     lease.writeTo(writer);
     writer.writeInt(leaseMs);
     writer.writeInt(attempt);
@@ -40,11 +58,19 @@ public final class GrantWriter {
 
   /** Adds a message to the last grant. */
   public void addMessage(int originShardId, long number, long storedAtMs, MessageContent content) {
+    FrameParts grants = requireNonNull(parts, "no grant has started");
+    BufferWriter writer = grants.getWriter();
     writer.writeInt(originShardId);
     writer.writeLong(number);
     writer.writeLong(storedAtMs);
-    content.writeTo(writer);
-    Fields.setSize(writer, sizeOffset);
+    SharedBuffer bytes = content.bytes();
+    if (bytes.getLength() >= MIN_RETAINED_BYTES && bytes.isCounted()) {
+      writer.writeInt(bytes.getLength());
+      grants.appendBuffer(bytes);
+    } else {
+      content.writeTo(writer);
+    }
+    writer.setInt(sizeOffset, grants.getSizeBytes() - grantStartBytes);
   }
 
   public int getGrantCount() {
@@ -52,21 +78,19 @@ public final class GrantWriter {
   }
 
   public boolean isEmpty() {
-    return writer.getPosition() == 0;
+    return parts == null;
   }
 
   /** Returns the grants, which the caller must release, and empties this writer. */
-  public SharedBuffer finish() {
-    grantCount = 0;
-    return isEmpty() ? SharedBuffer.EMPTY : writer.finish();
-  }
-
-  /** Passes the lease of each grant in the result of {@link #finish} to {@code visitor}. */
-  public static void forEachLease(SharedBuffer grants, Consumer<LeaseView> visitor) {
-    BufferReader reader = new BufferReader().reset(grants);
-    while (reader.hasRemaining()) {
-      SharedBuffer grant = reader.readSlice(reader.readInt());
-      visitor.accept(LeaseView.readFrom(new BufferReader().reset(grant)));
+  public EncodedGrants finish() {
+    FrameParts finished = parts;
+    if (finished == null) {
+      return EncodedGrants.EMPTY;
     }
+    parts = null;
+    grantCount = 0;
+    int writtenBytes = Math.min(BufferPool.SLAB_BYTES, finished.getWriter().getPosition());
+    expectedBytes = Math.max(MIN_EXPECTED_BYTES, writtenBytes);
+    return new EncodedGrants(finished);
   }
 }

@@ -26,6 +26,12 @@ public final class BufferWriter {
 
   private boolean usesHeap;
 
+  public BufferWriter() {}
+
+  BufferWriter(int expectedBytes) {
+    this.expectedBytes = expectedBytes;
+  }
+
   /** Returns a writer for short-lived contents, whose heap memory its owner may keep for ever. */
   public static BufferWriter createOnHeap() {
     BufferWriter writer = new BufferWriter();

@@ -7,9 +7,18 @@ import java.util.List;
 public final class FrameParts {
   private record Insertion(int offset, SharedBuffer buffer) {}
 
-  private final BufferWriter writer = new BufferWriter();
+  private final BufferWriter writer;
   private final List<Insertion> insertions = new ArrayList<>();
   private int insertedBytes;
+
+  public FrameParts() {
+    this(0);
+  }
+
+  /** Creates a frame whose writer starts with room for {@code expectedBytes}. */
+  public FrameParts(int expectedBytes) {
+    writer = new BufferWriter(expectedBytes);
+  }
 
   public BufferWriter getWriter() {
     return writer;
@@ -39,6 +48,18 @@ public final class FrameParts {
       parts.add(writer.getBuffer().slice(offset, writer.getPosition() - offset));
     }
     return parts;
+  }
+
+  /** Appends the concatenated parts to {@code target}. */
+  public void copyTo(BufferWriter target) {
+    int offset = 0;
+    for (int index = 0; index < insertions.size(); index++) {
+      Insertion insertion = insertions.get(index);
+      target.writeBytes(writer.getBuffer(), offset, insertion.offset() - offset);
+      target.writeBytes(insertion.buffer());
+      offset = insertion.offset();
+    }
+    target.writeBytes(writer.getBuffer(), offset, writer.getPosition() - offset);
   }
 
   /** Releases all buffers and empties the frame. */

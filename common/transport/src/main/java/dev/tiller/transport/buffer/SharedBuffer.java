@@ -97,6 +97,11 @@ public final class SharedBuffer {
     return allocation.memory.isDirect();
   }
 
+  /** Returns whether {@link #retain} keeps the contents. The owner of an array may reuse it. */
+  public boolean isCounted() {
+    return !(allocation instanceof Allocation.Uncounted);
+  }
+
   /** Returns the size of the whole allocation, which a reference to this range keeps in use. */
   public int getPinnedBytes() {
     return allocation.capacity;

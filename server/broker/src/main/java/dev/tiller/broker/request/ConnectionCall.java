@@ -1,5 +1,7 @@
 package dev.tiller.broker.request;
 
+import dev.tiller.transport.IntrusiveList;
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.protocol.packed.SubscriptionStatus;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request from a connection. It is created on the connection's loop and then owned by another.
  */
-final class ConnectionCall implements Call {
+final class ConnectionCall extends IntrusiveList.Node<ConnectionCall> implements Call {
   private final RequestConnection connection;
 
   private final long requestId;
@@ -118,7 +120,7 @@ final class ConnectionCall implements Call {
   }
 
   @Override
-  public void sendDeliveries(SubscriptionStatus status, SharedBuffer grants) {
+  public void sendDeliveries(SubscriptionStatus status, EncodedGrants grants) {
     if (!ended) {
       grants.retain();
       handlingLoop.runOn(
@@ -133,6 +135,7 @@ final class ConnectionCall implements Call {
   @Override
   public void setDisconnectHandler(Runnable handler) {
     if (!ended) {
+      connection.removeDisconnectListener(handlingLoop, this);
       disconnectHandler = handler;
       connection.addDisconnectListener(handlingLoop, this);
     }

@@ -1,5 +1,7 @@
 package dev.tiller.broker.request;
 
+import dev.tiller.transport.IntrusiveList;
+import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
@@ -39,8 +41,8 @@ final class RequestConnection implements FrameReceiver {
   private final RequestDispatcher dispatcher;
   private final FrameBatcher batcher;
 
-  /** One set per loop, which only that loop uses. */
-  private final List<Set<ConnectionCall>> disconnectListeners = new ArrayList<>();
+  /** One list per loop, which only that loop uses. */
+  private final List<IntrusiveList<ConnectionCall>> disconnectListeners = new ArrayList<>();
 
   private final MemoryPool.Account requestMemory;
 
@@ -69,7 +71,7 @@ final class RequestConnection implements FrameReceiver {
     waitingReadPool = resources.waitingReads();
     reads = new ReadAdmission(loop.getEventLoop(), resources.reads(), dispatcher::dispatchCall);
     batcher = new FrameBatcher(loop.getEventLoop(), dispatcher.getFrameSpacing(), this::writeFrame);
-    dispatcher.getLoops().forEach(unused -> disconnectListeners.add(new LinkedHashSet<>()));
+    dispatcher.getLoops().forEach(unused -> disconnectListeners.add(new IntrusiveList<>()));
   }
 
   @Override
@@ -131,7 +133,7 @@ final class RequestConnection implements FrameReceiver {
     }
   }
 
-  void sendDeliveries(long requestId, SubscriptionStatus status, SharedBuffer grants) {
+  void sendDeliveries(long requestId, SubscriptionStatus status, EncodedGrants grants) {
     // The shard has checked the token for each grant, but not for a report of its backlog.
     if (requestId != 0 && !closed && (grants.getLength() > 0 || !principal.isRevoked())) {
       batcher.addDeliveries(requestId, status, grants);
@@ -140,7 +142,7 @@ final class RequestConnection implements FrameReceiver {
 
   /** Call it on {@code handlingLoop}. */
   void addDisconnectListener(BrokerLoop handlingLoop, ConnectionCall call) {
-    disconnectListeners.get(handlingLoop.getIndex()).add(call);
+    disconnectListeners.get(handlingLoop.getIndex()).addLast(call);
     if (closed) {
       handlingLoop.getEventLoop().execute(() -> notifyDisconnectListeners(handlingLoop));
     }
@@ -152,8 +154,8 @@ final class RequestConnection implements FrameReceiver {
   }
 
   private void notifyDisconnectListeners(BrokerLoop handlingLoop) {
-    Set<ConnectionCall> listeners = disconnectListeners.get(handlingLoop.getIndex());
-    List<ConnectionCall> calls = List.copyOf(listeners);
+    IntrusiveList<ConnectionCall> listeners = disconnectListeners.get(handlingLoop.getIndex());
+    List<ConnectionCall> calls = listeners.stream().toList();
     listeners.clear();
     calls.forEach(ConnectionCall::onDisconnect);
   }

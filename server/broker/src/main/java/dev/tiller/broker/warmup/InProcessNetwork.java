@@ -1,5 +1,6 @@
 package dev.tiller.broker.warmup;
 
+import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.MessageLite;
 import dev.tiller.broker.security.BuiltInPrincipal;
 import dev.tiller.protocol.ProtocolVersion;
@@ -135,7 +136,7 @@ record InProcessNetwork(Consumer<Call> callHandler) implements Network {
     }
 
     @Override
-    public void sendDeliveries(SubscriptionStatus status, SharedBuffer grants) {
+    public void sendDeliveries(SubscriptionStatus status, EncodedGrants grants) {
       connection.sendReply(writer -> FrameItems.writeDeliveries(writer, requestId, status, grants));
     }
 

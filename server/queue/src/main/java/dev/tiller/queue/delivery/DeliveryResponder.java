@@ -1,5 +1,6 @@
 package dev.tiller.queue.delivery;
 
+import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.common.collect.Iterables;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.packed.GrantWriter;
@@ -26,7 +27,7 @@ final class DeliveryResponder {
   private final ShardRuntime runtime;
   private final LeaseTable leases;
   private final List<Subscription> dueSubscriptions = new ArrayList<>();
-  private final ArrayDeque<SharedBuffer> uncommittedGrants = new ArrayDeque<>(0);
+  private final ArrayDeque<EncodedGrants> uncommittedGrants = new ArrayDeque<>(0);
 
   /** Those without a first response, and those that have credit and were told of a backlog. */
   private final Set<Subscription> watchedSubscriptions = new LinkedHashSet<>();
@@ -107,7 +108,7 @@ final class DeliveryResponder {
     if (needsCommit || subscription.uncommittedResponseCount > 0) {
       sendGrantsAfterCommit(subscription, status);
     } else {
-      subscription.call.sendDeliveries(status, SharedBuffer.EMPTY);
+      subscription.call.sendDeliveries(status, EncodedGrants.EMPTY);
     }
   }
 
@@ -126,7 +127,7 @@ final class DeliveryResponder {
   }
 
   private void sendGrantsAfterCommit(Subscription subscription, SubscriptionStatus status) {
-    SharedBuffer grants = subscription.grants.finish();
+    EncodedGrants grants = subscription.grants.finish();
     long grantBytes = subscription.grantBytes;
     subscription.grantBytes = 0;
     subscription.uncommittedResponseCount++;
@@ -147,12 +148,12 @@ final class DeliveryResponder {
 
   private void releaseGrants() {
     dueSubscriptions.forEach(subscription -> subscription.grants.finish().release());
-    uncommittedGrants.forEach(SharedBuffer::release);
+    uncommittedGrants.forEach(EncodedGrants::release);
   }
 
-  private void revokeGrants(Subscription subscription, SharedBuffer grants) {
+  private void revokeGrants(Subscription subscription, EncodedGrants grants) {
     LongSet tokens = new LongOpenHashSet();
-    GrantWriter.forEachLease(grants, lease -> tokens.add(lease.firstToken()));
+    grants.forEachLease(lease -> tokens.add(lease.firstToken()));
     leases.revokeLostGrants(subscription.workerId, lease -> tokens.contains(lease.firstToken));
   }
 
