@@ -1,9 +1,12 @@
 package dev.tiller.transport.buffer;
 
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.internal.PlatformDependent;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,8 @@ public final class BufferPool {
   public static final int SLAB_BYTES = 1 << 20;
 
   private static final int MIN_SLOT_SHIFT = 8;
+  private static final int MAX_CACHED_SLOTS = 32;
+  private static final int MAX_CACHED_BYTES_PER_CLASS = 512 << 10;
   private static final boolean POISONS_SLOTS = Boolean.getBoolean("tiller.poisonBuffers");
 
   /** The pool of {@link SharedBuffer#allocate}. It leaves most direct memory to others. */
@@ -32,6 +37,19 @@ public final class BufferPool {
   private final LongAdder heapAllocatedBytes = new LongAdder();
   private int slabCount;
 
+  private final FastThreadLocal<SlotCache[]> threadCaches =
+      new FastThreadLocal<>() {
+        @Override
+        protected SlotCache[] initialValue() {
+          return sizeClasses.stream().map(SlotCache::new).toArray(SlotCache[]::new);
+        }
+
+        @Override
+        protected void onRemoval(SlotCache[] caches) {
+          Arrays.stream(caches).forEach(SlotCache::returnAllSlots);
+        }
+      };
+
   BufferPool(long maxBytes) {
     maxSlabCount = maxBytes / SLAB_BYTES;
     for (int slotBytes = 1 << MIN_SLOT_SHIFT; slotBytes <= SLAB_BYTES; slotBytes *= 2) {
@@ -44,7 +62,7 @@ public final class BufferPool {
     return length > SLAB_BYTES ? length : 1 << (MIN_SLOT_SHIFT + getSizeClassIndex(length));
   }
 
-  /** Returns the total size of the slots that are in use. */
+  /** Returns the total size of the slots that are in use or cached by a loop. */
   public long getUsedBytes() {
     return sizeClasses.stream().mapToLong(SizeClass::getUsedBytes).sum();
   }
@@ -55,12 +73,26 @@ public final class BufferPool {
   }
 
   SharedBuffer allocate(int length) {
-    Slot slot = length > SLAB_BYTES ? null : sizeClasses.get(getSizeClassIndex(length)).takeSlot();
+    Slot slot = length > SLAB_BYTES ? null : takeSlot(getSizeClassIndex(length));
     if (slot == null) {
       heapAllocatedBytes.add(length);
       return SharedBuffer.wrap(new byte[length]);
     }
     return new SharedBuffer(slot, slot.index * slot.capacity, length);
+  }
+
+  private @Nullable Slot takeSlot(int classIndex) {
+    SlotCache cache = findCache(classIndex);
+    return cache == null || cache.count == 0
+        ? sizeClasses.get(classIndex).takeSlot()
+        : cache.takeSlot();
+  }
+
+  /** Only Netty's threads have caches, because only they return them when they end. */
+  private @Nullable SlotCache findCache(int classIndex) {
+    return FastThreadLocalThread.currentThreadWillCleanupFastThreadLocals()
+        ? threadCaches.get()[classIndex]
+        : null;
   }
 
   private static int getSizeClassIndex(int length) {
@@ -108,7 +140,7 @@ public final class BufferPool {
         slabsWithFreeSlots.removeLast();
       }
       usedBytes += slotBytes;
-      return new Slot(slab, index);
+      return new Slot(slab, index, slotBytes);
     }
 
     synchronized void returnSlot(Slab slab, int index) {
@@ -120,6 +152,39 @@ public final class BufferPool {
       if (slab.freeCount == slab.freeIndexes.length && slabsWithFreeSlots.size() > 1) {
         slabsWithFreeSlots.removeLastOccurrence(slab);
         returnSlab(slab.memory);
+      }
+    }
+  }
+
+  /** Slots that one thread has released. Reusing them takes no lock and hits that core's cache. */
+  private final class SlotCache {
+    private final SizeClass sizeClass;
+    private final Slot[] releasedSlots;
+    private int count;
+
+    SlotCache(SizeClass sizeClass) {
+      this.sizeClass = sizeClass;
+      releasedSlots =
+          new Slot[Math.min(MAX_CACHED_SLOTS, MAX_CACHED_BYTES_PER_CLASS / sizeClass.slotBytes)];
+    }
+
+    Slot takeSlot() {
+      Slot released = releasedSlots[--count];
+      return new Slot(released.slab, released.index, released.capacity);
+    }
+
+    boolean offerSlot(Slot released) {
+      if (count == releasedSlots.length) {
+        return false;
+      }
+      releasedSlots[count++] = released;
+      return true;
+    }
+
+    void returnAllSlots() {
+      while (count > 0) {
+        Slot released = releasedSlots[--count];
+        sizeClass.returnSlot(released.slab, released.index);
       }
     }
   }
@@ -140,12 +205,12 @@ public final class BufferPool {
     }
   }
 
-  private static final class Slot extends Allocation {
+  private final class Slot extends Allocation {
     final Slab slab;
     final int index;
 
-    Slot(Slab slab, int index) {
-      super(slab.memory, slab.sizeClass.slotBytes);
+    Slot(Slab slab, int index, int slotBytes) {
+      super(slab.memory, slotBytes);
       this.slab = slab;
       this.index = index;
     }
@@ -159,7 +224,10 @@ public final class BufferPool {
           releasedMemory.put(start + filledBytes, releasedMemory, start, filledBytes);
         }
       }
-      slab.sizeClass.returnSlot(slab, index);
+      SlotCache cache = findCache(getSizeClassIndex(capacity));
+      if (cache == null || !cache.offerSlot(this)) {
+        slab.sizeClass.returnSlot(slab, index);
+      }
     }
   }
 }

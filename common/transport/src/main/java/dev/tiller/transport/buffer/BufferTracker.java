@@ -17,16 +17,22 @@ public final class BufferTracker {
   /** Off because it is slow. Turn it on to find the cause of a leak. */
   private static final boolean RECORDS_STACKS = Boolean.getBoolean("tiller.traceBuffers");
 
+  /** Spares production a lookup. A thread that has a tracker has itself seen or set this. */
+  private static boolean wasEverSet;
+
   private final AtomicInteger unreleasedCount = new AtomicInteger();
   private final Queue<Throwable> unreleasedStacks = new ConcurrentLinkedQueue<>();
 
   /** Makes {@code tracker}, or the pool if it is null, serve the allocations of this thread. */
   public static void setCurrent(@Nullable BufferTracker tracker) {
+    if (!wasEverSet) {
+      wasEverSet = true;
+    }
     CURRENT.set(tracker);
   }
 
   public static @Nullable BufferTracker getCurrent() {
-    return CURRENT.get();
+    return wasEverSet ? CURRENT.get() : null;
   }
 
   public int getUnreleasedCount() {

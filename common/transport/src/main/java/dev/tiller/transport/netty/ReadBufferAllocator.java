@@ -2,7 +2,9 @@ package dev.tiller.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.util.concurrent.FastThreadLocal;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses where one channel reads next: into the rest of a large frame, or a temporary buffer. */
@@ -15,6 +17,23 @@ final class ReadBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
    * connection's throughput falls as the loop's iterations grow. See journal/flow-control.md.
    */
   private static final int MAX_READS_PER_POLL = 16;
+
+  /**
+   * A decoder consumes all of its input, so the channels of a loop share one buffer. That requires
+   * synchronous reads, which io_uring does not have.
+   */
+  private static final FastThreadLocal<ByteBuf> LOOP_BUFFER =
+      new FastThreadLocal<>() {
+        @Override
+        protected ByteBuf initialValue() {
+          return Unpooled.directBuffer(TEMPORARY_BUFFER_BYTES);
+        }
+
+        @Override
+        protected void onRemoval(ByteBuf buffer) {
+          buffer.release();
+        }
+      };
 
   private @Nullable FrameDecoder decoder;
 
@@ -37,9 +56,11 @@ final class ReadBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
 
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
-        ByteBuf remainder =
-            decoder == null ? null : decoder.wrapRemainder(allocator, TEMPORARY_BUFFER_BYTES / 2);
-        return remainder == null ? super.allocate(allocator) : remainder;
+        if (decoder == null) {
+          return super.allocate(allocator);
+        }
+        ByteBuf remainder = decoder.wrapRemainder(allocator, TEMPORARY_BUFFER_BYTES / 2);
+        return remainder == null ? LOOP_BUFFER.get().clear().retain() : remainder;
       }
     };
   }

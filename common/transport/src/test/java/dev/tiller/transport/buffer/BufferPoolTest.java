@@ -3,10 +3,12 @@ package dev.tiller.transport.buffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,8 +46,21 @@ class BufferPoolTest {
   }
 
   @Test
-  void concurrentAllocationsDoNotOverlap() {
-    IntStream.range(0, 4).parallel().forEach(this::allocateAndReleaseRandomly);
+  void concurrentAllocationsDoNotOverlapAndEndedThreadsReturnTheirCaches() throws Exception {
+    List<FutureTask<Integer>> tasks =
+        IntStream.range(0, 4)
+            .mapToObj(seed -> new FutureTask<>(() -> allocateAndReleaseRandomly(seed), seed))
+            .toList();
+    List<Thread> threads =
+        List.of(
+            new Thread(tasks.get(0)),
+            new Thread(tasks.get(1)),
+            new FastThreadLocalThread(tasks.get(2)),
+            new FastThreadLocalThread(tasks.get(3)));
+    threads.forEach(Thread::start);
+    for (FutureTask<Integer> task : tasks) {
+      threads.get(task.get()).join();
+    }
     assertThat(pool.getUsedBytes()).isZero();
   }
 

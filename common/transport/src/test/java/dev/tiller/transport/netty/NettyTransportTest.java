@@ -118,6 +118,7 @@ class NettyTransportTest {
     for (int count = 0; count < 20; count++) {
       assertThat(client.events.take()).isEqualTo(ByteString.copyFrom(contents));
     }
+    transport.close();
     await().until(() -> BufferPool.DEFAULT.getUsedBytes() <= initialUsedBytes);
   }
 
