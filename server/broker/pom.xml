@@ -28,6 +28,10 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.tiller</groupId>
       <artifactId>tiller-test-support</artifactId>
       <version>${project.version}</version>

@@ -8,7 +8,6 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.CutClock;
 import dev.tiller.shard.Principal;
-import dev.tiller.transport.buffer.SharedBuffer;
 
 /**
  * Another shard's call, which exchanges cut numbers. The response gets the number of the moment at

@@ -1,8 +1,8 @@
 package dev.tiller.shard;
 
-import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
@@ -12,7 +12,6 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.transport.buffer.SharedBuffer;
 
 /**
  * A request and the way to answer it, owned by the loop that handles it. A response is sent at

@@ -1,8 +1,8 @@
 package dev.tiller.testsupport;
 
-import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.LeaseView;

@@ -1,7 +1,7 @@
 package dev.tiller.testsupport;
 
-import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.Message;
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;

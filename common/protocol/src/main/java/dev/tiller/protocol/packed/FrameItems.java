@@ -3,7 +3,6 @@ package dev.tiller.protocol.packed;
 import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.buffer.BufferWriter;
-import dev.tiller.transport.buffer.SharedBuffer;
 
 /** Appends to a frame what {@link RequestReader} and {@link ResponseReader} read. */
 public final class FrameItems {

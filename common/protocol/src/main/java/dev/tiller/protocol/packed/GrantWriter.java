@@ -1,18 +1,16 @@
 package dev.tiller.protocol.packed;
 
 import static java.util.Objects.requireNonNull;
-import dev.tiller.transport.buffer.BufferPool;
-import dev.tiller.transport.buffer.FrameParts;
+
 import com.google.protobuf.ByteString;
-import dev.tiller.transport.buffer.BufferReader;
+import dev.tiller.transport.buffer.BufferPool;
 import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.FrameParts;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes grants, each as its size (i32) and the fields of a {@link
- * GrantView}. Not thread-safe.
+ * Encodes grants, each as its size (i32) and the fields of a {@link GrantView}. Not thread-safe.
  */
 public final class GrantWriter {
   /** A smaller message is cheaper to copy than to retain. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ public final class BufferPool {
 
   private static final int MIN_SLOT_SHIFT = 8;
   private static final int MAX_CACHED_SLOTS = 32;
-  private static final int MAX_CACHED_BYTES_PER_CLASS = 512 << 10;
+  private static final int MAX_CACHED_BYTES_PER_CLASS = 256 << 10;
   private static final boolean POISONS_SLOTS = Boolean.getBoolean("tiller.poisonBuffers");
 
   /** The pool of {@link SharedBuffer#allocate}. It leaves most direct memory to others. */
@@ -35,6 +36,7 @@ public final class BufferPool {
   private final List<SizeClass> sizeClasses = new ArrayList<>();
   private final ArrayDeque<ByteBuffer> idleSlabs = new ArrayDeque<>();
   private final LongAdder heapAllocatedBytes = new LongAdder();
+  private Supplier<ByteBuffer> slabSource = () -> ByteBuffer.allocateDirect(SLAB_BYTES);
   private int slabCount;
 
   private final FastThreadLocal<SlotCache[]> threadCaches =
@@ -55,6 +57,11 @@ public final class BufferPool {
     for (int slotBytes = 1 << MIN_SLOT_SHIFT; slotBytes <= SLAB_BYTES; slotBytes *= 2) {
       sizeClasses.add(new SizeClass(slotBytes));
     }
+  }
+
+  /** Takes later slabs from {@code source}, whose direct buffers must stay valid for ever. */
+  public synchronized void setSlabSource(Supplier<ByteBuffer> source) {
+    slabSource = source;
   }
 
   /** Returns the size of the slot for {@code length} bytes, or {@code length} if there is none. */
@@ -102,7 +109,7 @@ public final class BufferPool {
   private synchronized @Nullable ByteBuffer takeSlab() {
     if (idleSlabs.isEmpty() && slabCount < maxSlabCount) {
       slabCount++;
-      return ByteBuffer.allocateDirect(SLAB_BYTES);
+      return slabSource.get();
     }
     return idleSlabs.pollLast();
   }

@@ -2,6 +2,7 @@ package dev.tiller.transport.netty;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -13,6 +14,8 @@ final class RunnableTime {
   /** Linux lists the nanoseconds on a core, those in a run queue, and the number of time slices. */
   private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private long runQueueNanos;
 
   long readNanos() {
@@ -21,6 +24,6 @@ final class RunnableTime {
     } catch (IOException ignored) {
       // Other systems lack the file, and a process can be out of file descriptors.
     }
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() + runQueueNanos;
+    return THREADS.getCurrentThreadCpuTime() + runQueueNanos;
   }
 }

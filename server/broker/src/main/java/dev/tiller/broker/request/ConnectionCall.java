@@ -1,6 +1,5 @@
 package dev.tiller.broker.request;
 
-import dev.tiller.transport.IntrusiveList;
 import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
@@ -8,8 +7,8 @@ import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import dev.tiller.transport.IntrusiveList;
 import dev.tiller.transport.MemoryPool;
-import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,12 @@
 package dev.tiller.broker.request;
 
-import dev.tiller.transport.IntrusiveList;
-import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.broker.connection.FrameSize;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.FrameBatcher;
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.packed.SubscriptionStatus;
@@ -17,13 +16,12 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.Connection;
+import dev.tiller.transport.IntrusiveList;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated connection that carries requests. Owned by the connection's loop. */

@@ -13,6 +13,7 @@ import dev.tiller.storage.directory.DataDirectory;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
+import dev.tiller.transport.buffer.BufferPool;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -34,6 +35,10 @@ public final class BrokerServer implements AutoCloseable {
       Path dataDirectory, BrokerIdentity identity, BrokerSettings settings, TlsContexts tls) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokerServer.class);
+
+  static {
+    BufferPool.DEFAULT.setSlabSource(new HugePageSlabs());
+  }
 
   private final Consumer<Throwable> haltAction;
   private final CompletableFuture<Void> removal = new CompletableFuture<>();

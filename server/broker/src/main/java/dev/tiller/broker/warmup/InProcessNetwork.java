@@ -1,9 +1,9 @@
 package dev.tiller.broker.warmup;
 
-import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.protobuf.MessageLite;
 import dev.tiller.broker.security.BuiltInPrincipal;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;

@@ -1,15 +1,14 @@
 package dev.tiller.queue.delivery;
 
-import dev.tiller.protocol.packed.EncodedGrants;
 import com.google.common.collect.Iterables;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.packed.EncodedGrants;
 import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;

@@ -1,7 +1,5 @@
 package dev.tiller.queue.ordering;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.AbsentRowDetector;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -14,6 +12,8 @@ import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
 import io.micrometer.core.instrument.Counter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the application state of keys, through the loop's {@link StateCache}. */

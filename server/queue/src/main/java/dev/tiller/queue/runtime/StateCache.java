@@ -180,7 +180,8 @@ public final class StateCache {
       int offset = index * MAX_PENDING_RECORD_BYTES;
       int recordBytes = getRecordBytes(pendingRecords, offset);
       long position = assignPosition(pendingHashes[index], recordBytes);
-      System.arraycopy(pendingRecords, offset, getChunk(position), getOffset(position), recordBytes);
+      System.arraycopy(
+          pendingRecords, offset, getChunk(position), getOffset(position), recordBytes);
     }
     pendingCount = 0;
   }
@@ -235,7 +236,12 @@ public final class StateCache {
   }
 
   private static void writeRecord(
-      byte[] chunk, int offset, int namespace, long routeKey, byte[] key, @Nullable SharedBuffer state) {
+      byte[] chunk,
+      int offset,
+      int namespace,
+      long routeKey,
+      byte[] key,
+      @Nullable SharedBuffer state) {
     int stateLength = state == null ? ABSENT_LENGTH : state.getLength();
     LONGS.set(chunk, offset, routeKey);
     INTS.set(chunk, offset + NAMESPACE_OFFSET, namespace);

@@ -3,7 +3,6 @@ package dev.tiller.replication.rows;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.BufferedRow;
 import dev.tiller.shard.mutation.MutationDecoder;
-import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,10 @@ public final class BufferStack {
     buffers.get(0).applyMutations(mutations);
   }
 
-  /** Applies the current mutation of a list. A value of {@code minReferencedBytes} stays at {@code location}. */
+  /**
+   * Applies the current mutation of a list. A value of {@code minReferencedBytes} stays at {@code
+   * location}.
+   */
   void applyListMutation(
       MutationDecoder mutation, PayloadLocation location, int minReferencedBytes) {
     buffers.get(0).applyListMutation(mutation, location, minReferencedBytes);

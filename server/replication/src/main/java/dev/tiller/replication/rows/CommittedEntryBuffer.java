@@ -1,13 +1,13 @@
 package dev.tiller.replication.rows;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.shard.mutation.RangeChange;
 import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package dev.tiller.replication.rows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.mutation.ByteArrays;
-import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -26,8 +25,7 @@ final class RowRecords {
 
   /** Copies the key and value of {@code mutation}, and returns their address. */
   int addRecord(MutationType type, RowMutation mutation) {
-    int address =
-        arena.allocateBlock(HEADER_BYTES + mutation.keyLength + mutation.valueLength);
+    int address = arena.allocateBlock(HEADER_BYTES + mutation.keyLength + mutation.valueLength);
     overwriteRecord(address, type, mutation);
     return address;
   }

@@ -1,7 +1,6 @@
 package dev.tiller.replication.rows;
 
 import dev.tiller.shard.mutation.BufferedRow;
-import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;

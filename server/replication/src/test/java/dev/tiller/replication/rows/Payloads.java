@@ -1,6 +1,5 @@
 package dev.tiller.replication.rows;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.MutationDecoder;
@@ -10,6 +9,7 @@ import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.List;
 
 /** Encodes mutations for tests. */
 final class Payloads {

@@ -1,11 +1,11 @@
 package dev.tiller.shard.mutation;
 
-import dev.tiller.transport.buffer.MalformedBufferException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
 
 /**
@@ -52,7 +52,9 @@ public final class RowKeys {
 
   /** Checks an encoded key in a log entry, and returns its table. */
   public static int readTable(SharedBuffer payload, int keyOffset, int keyLength) {
-    if (keyLength < PREFIX_BYTES || keyLength > MAX_KEY_BYTES || !isTable(payload.getByte(keyOffset))) {
+    if (keyLength < PREFIX_BYTES
+        || keyLength > MAX_KEY_BYTES
+        || !isTable(payload.getByte(keyOffset))) {
       throw new MalformedBufferException("malformed row key of " + keyLength + " bytes");
     }
     return payload.getByte(keyOffset);
