@@ -23,6 +23,9 @@ final class LoopBalancer {
   /** A broker awaits its traffic while it has less than this fraction of its expected load. */
   private static final double MAX_AWAITING_FRACTION = 0.25;
 
+  /** A follower stays on its loop with fewer hand-offs than this in an interval. */
+  private static final int MIN_HAND_OFF_COUNT = 20;
+
   /** A loop's running totals. */
   private record Sample(long timeNanos, long busyNanos, Map<Integer, Long> operationCounts) {
     LoopLoad computeLoadSince(Sample start) {
@@ -71,12 +74,24 @@ final class LoopBalancer {
     for (Replica replica : loop.shards.listReplicas()) {
       if (replica.node.getRole() == Role.LEADER && replica.canMigrate()) {
         operationCounts.put(replica.shard.shardId, replica.getOperationCount());
+      } else if (replica.node.getRole() == Role.FOLLOWER) {
+        alignFollower(replica.shard.shardId);
       }
     }
     Sample sample =
         new Sample(
             loop.eventLoop.getMonotonicNanos(), loop.eventLoop.getBusyNanos(), operationCounts);
     eventLoop.execute(() -> onSample(loops.indexOf(loop), sample));
+  }
+
+  /**
+   * Moves a busy follower to the loop that receives its entries. Its acknowledgements then also
+   * arrive on its leader's loop, which saves each batch two hand-offs between threads.
+   */
+  private void alignFollower(int shardId) {
+    directory
+        .takeReceivingLoopIndex(shardId, MIN_HAND_OFF_COUNT)
+        .ifPresent(loopIndex -> replicaLoops.migrateShard(shardId, loopIndex));
   }
 
   private void onSample(int loopIndex, Sample sample) {

@@ -145,6 +145,7 @@ public final class ReplicaHost implements AutoCloseable {
       if (loop.eventLoop.equals(currentLoop)) {
         loop.onPeerMessages(sourceBrokerId, run, frame);
       } else {
+        recordHandOffs(currentLoop, run);
         encodedFrame.retain();
         loop.eventLoop.execute(
             () -> {
@@ -153,6 +154,17 @@ public final class ReplicaHost implements AutoCloseable {
             });
       }
       startIndex = endIndex;
+    }
+  }
+
+  private void recordHandOffs(EventLoop currentLoop, List<ShardMessage> messages) {
+    int loopIndex = host.environment.loops().indexOf(currentLoop);
+    for (ShardMessage message : messages) {
+      if (loopIndex >= 0
+          && message instanceof ShardMessage.Raft raft
+          && raft.message().hasEntries()) {
+        host.directory.recordHandOff(message.shardId(), loopIndex);
+      }
     }
   }
 

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,11 @@ final class ShardDirectory {
     volatile boolean isBeingCreated;
     volatile boolean isDamaged;
     volatile boolean hasDiscardedLog;
+
+    /** The other loop that last received entries for the shard, and how often any did. */
+    volatile int receivingLoopIndex;
+
+    final AtomicInteger handOffCount = new AtomicInteger();
 
     Entry(int loopIndex, int leaderId) {
       this.loopIndex = loopIndex;
@@ -74,6 +81,23 @@ final class ShardDirectory {
 
   void setLoopIndex(int shardId, int loopIndex) {
     getEntry(shardId).loopIndex = loopIndex;
+  }
+
+  /**
+   * Records that the loop with {@code loopIndex} has passed entries to an assigned shard's loop.
+   */
+  void recordHandOff(int shardId, int loopIndex) {
+    Entry entry = getEntry(shardId);
+    entry.receivingLoopIndex = loopIndex;
+    entry.handOffCount.incrementAndGet();
+  }
+
+  /** Returns the loop of the last hand-off, if there were {@code minCount} since the last call. */
+  OptionalInt takeReceivingLoopIndex(int shardId, int minCount) {
+    Entry entry = getEntry(shardId);
+    return entry.handOffCount.getAndSet(0) >= minCount
+        ? OptionalInt.of(entry.receivingLoopIndex)
+        : OptionalInt.empty();
   }
 
   synchronized void setShardLoads(List<ShardLoad> loads) {

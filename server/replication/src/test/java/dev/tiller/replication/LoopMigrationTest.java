@@ -63,6 +63,24 @@ class LoopMigrationTest {
     assertThat(manager.getLoopIndex(SHARD_ID)).isNotEqualTo(manager.getLoopIndex(otherId));
   }
 
+  @Test
+  void busyFollowerMovesToTheLoopThatReceivesItsEntries() {
+    TestBroker follower =
+        cluster.listBrokers().stream().filter(broker -> broker != leader).findFirst().orElseThrow();
+    ReplicaManager manager = follower.getManager();
+    follower.host.migrateShard(SHARD_ID, 1);
+    cluster.advanceMs(5000);
+    assertThat(manager.getLoopIndex(SHARD_ID)).isEqualTo(1);
+
+    for (int count = 0; count < 200; count++) {
+      cluster.startIncrement(0);
+      cluster.advanceMs(10);
+    }
+
+    assertThat(manager.getLoopIndex(SHARD_ID)).isZero();
+    cluster.assertStoresConverge();
+  }
+
   private void migrateToOtherLoop(TestBroker broker) {
     int targetIndex = 1 - broker.getManager().getLoopIndex(SHARD_ID);
     broker.host.migrateShard(SHARD_ID, targetIndex);
