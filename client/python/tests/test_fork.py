@@ -62,7 +62,7 @@ class ForkTest(unittest.TestCase):
         self.check_fork_during_read("connect")
 
     def test_call_that_continues_in_a_child_does_not_read_the_parents_response(self) -> None:
-        self.check_fork_during_read("request")
+        self.check_fork_during_read("send")
 
     def check_outcome_in_child(self, start_send: Callable[[], Future[Any]]) -> None:
         """Forks in the sending thread after it connects, so that both processes continue a send."""

@@ -26,6 +26,7 @@ from ._errors import (
     get_refusal,
     mark_unconfirmed,
 )
+from ._http import encode_request, read_response
 from ._messages import JsonObject
 from ._process import disconnect_at_fork
 
@@ -66,7 +67,8 @@ class ConnectionPool:
             raise ValueError(f"the URL is {url!r} but must be like 'http://localhost:7401'")
         if ssl_context and parts.scheme == "http":
             raise ValueError(f"the URL is {url!r} but ssl_context requires https")
-        self.path_prefix = parts.path.rstrip("/")
+        self.path_prefix = quote(parts.path.rstrip("/"), safe="/%!$&'()*+,;=:@")
+        self.host_header = {"Host": _format_authority(parts.hostname, parts.port)}
         self._host, self._port = parts.hostname, parts.port
         self._uses_tls = parts.scheme == "https"
         self._ssl_context = ssl_context
@@ -129,7 +131,7 @@ class Transport:
         self._pool_index = 0
         self._process_id = os.getpid()
         self._closed = False
-        self._headers = {"Content-Type": "application/json"}
+        self._headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
         if token := (token or "").strip():
             if not (token.isascii() and token.isprintable()):
                 raise ValueError("token must consist of printable ASCII characters")
@@ -225,11 +227,11 @@ class Transport:
         connection = pool.acquire_connection(timeout)
         # Another greenlet can fork while this one acquires the connection.
         self._check_process()
+        headers = pool.host_header | self._headers
         try:
-            with disconnect_at_fork(connection.sock):
-                connection.request(method, pool.path_prefix + path, body, self._headers.copy())
-                response = connection.getresponse()
-                content = response.read()
+            with disconnect_at_fork(connection.sock), connection.sock.makefile("rb") as stream:
+                connection.send(encode_request(method, pool.path_prefix + path, headers, body))
+                response = read_response(stream)
         except (OSError, HTTPException) as error:
             connection.close()
             detail = f"no response from {pool.url}: {error!r}"
@@ -238,11 +240,16 @@ class Transport:
             connection.close()
         else:
             pool.release_connection(connection)
-        if not (cluster_id := response.getheader(CLUSTER_HEADER)):
-            raise _create_proxy_error(pool.url, response.status, content)
+        if not (cluster_id := response.headers.get(CLUSTER_HEADER.lower())):
+            raise _create_proxy_error(pool.url, response.status, response.content)
         if self._headers.setdefault(CLUSTER_HEADER, cluster_id) != cluster_id:
             raise NotSentError("UNAVAILABLE", f"{pool.url} belongs to another cluster")
-        return _parse_reply(pool.url, response.status, content)
+        return _parse_reply(pool.url, response.status, response.content)
+
+
+def _format_authority(host: str, port: int | None) -> str:
+    name = f"[{host.partition('%')[0]}]" if ":" in host else host.encode("idna").decode()
+    return name if port is None else f"{name}:{port}"
 
 
 def _is_closed_by_peer(connection: HTTPConnection) -> bool:
