@@ -62,7 +62,7 @@ final class TestCluster {
 
   static final QueueServiceSettings.Timing TIMING =
       new QueueServiceSettings.Timing(
-          500, 500, 60_000, 120_000, QueueServiceSettings.DEFAULT.timing().splitTimeoutMs());
+          500, 500, 60_000, 120_000, QueueServiceSettings.DEFAULT.timing().splitTimeoutMs(), 5000);
 
   static final QueueServiceSettings.Prepares PREPARES =
       new QueueServiceSettings.Prepares(200, 1 << 20, 2000);

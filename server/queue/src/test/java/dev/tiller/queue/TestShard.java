@@ -1,5 +1,7 @@
 package dev.tiller.queue;
 
+import java.util.List;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.queue.runtime.QueueDependencies;
@@ -87,6 +89,10 @@ final class TestShard {
   void setReachable(boolean reachable) {
     transferInterceptor =
         reachable ? null : call -> call.fail(FailureCode.UNAVAILABLE, "unreachable");
+  }
+
+  List<ByteString> listValues(int table) {
+    return List.copyOf(Maps.filterKeys(rows, key -> key.table() == table).values());
   }
 
   long countRows(int table) {

@@ -1,5 +1,7 @@
 package dev.tiller.queue;
 
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.RowCodec;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static dev.tiller.queue.TestCluster.createMessage;
@@ -172,6 +174,85 @@ class TimerTest {
   }
 
   @Test
+  void distantTimerHasOneRowUntilItsDueTimeIsNear() {
+    commitTimers("k", setTimer("k", "deadline", 60_000), setTimer("k", "later", 600_000));
+    cluster.loop.advanceMs(50_000);
+    failOver(1);
+    assertThat(List.of(countRows(Tables.TIMER), countRows(Tables.DELAYED_MESSAGE), countDelayed()))
+        .containsExactly(2L, 0L, 2L);
+
+    cluster.loop.advanceMs(9999);
+    assertThat(List.of(countRows(Tables.DELAYED_MESSAGE), countDelayed())).containsExactly(1L, 2L);
+    assertThat(worker.takeGrants()).isEmpty();
+    cluster.loop.advanceMs(20);
+    assertThat(worker.drainMessages()).containsExactly("deadline 60000");
+
+    cluster.loop.advanceMs(540_000);
+    assertThat(worker.drainMessages()).containsExactly("later 600000");
+    assertNoRowIsLeft();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitThatRacesWithTheIndexingWins(boolean replaces) {
+    commitTimers("k", setTimer("k", "deadline", 60_000));
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.pauseScans(key -> key.table() == Tables.TIMER);
+    cluster.loop.advanceMs(56_000);
+
+    commitTimers("k", replaces ? setTimer("k", "deadline", 30_000) : cancelTimer("k", "deadline"));
+    assertThat(store.resumeReads()).isPositive();
+    cluster.loop.advanceMs(29_999);
+    assertThat(worker.takeGrants()).isEmpty();
+    cluster.loop.advanceMs(20);
+
+    assertThat(worker.drainMessages()).isEqualTo(replaces ? List.of("deadline 30000") : List.of());
+    assertNoRowIsLeft();
+  }
+
+  @Test
+  void lateIndexingKeepsTheOrderOfDueTimes() {
+    commitTimers("k", setTimer("k", "z", 20_000), setTimer("k", "y", 21_000));
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.pauseScans(key -> key.table() == Tables.TIMER);
+    cluster.loop.advanceMs(19_000);
+    commitTimers("k", setTimer("k", "a", 3000), setTimer("k", "b", 500), setTimer("k", "c", 10_000));
+    cluster.loop.advanceMs(20_000);
+
+    assertThat(store.resumeReads()).isPositive();
+    cluster.loop.advanceMs(100);
+
+    assertThat(worker.drainMessages())
+        .containsExactly("b 500", "z 20000", "y 21000", "a 3000", "c 10000");
+    assertNoRowIsLeft();
+  }
+
+  @Test
+  void distantTimersSurviveASplitAndCountTowardsTheDepthOfTheirShards() {
+    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "k" + index).toList();
+    keys.forEach(key -> commitTimers(key, setTimer(key, "deadline", 60_000)));
+    cluster.maxBatchesAfterSplit = 0;
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 30));
+    for (TestShard shard : cluster.shards) {
+      shard.store.pauseScans(key -> key.table() == Tables.TIMER);
+      shard.resumeCommits();
+    }
+    cluster.loop.advanceMs(100);
+    worker = subscribeWorker(1);
+    keys.subList(0, 10).forEach(key -> commitTimers(key, cancelTimer(key, "deadline")));
+    keys.subList(5, 20).forEach(key -> commitTimers(key, setTimer(key, "deadline", 61_000)));
+    cluster.shards.forEach(shard -> shard.store.resumeReads());
+    cluster.loop.advanceMs(1000);
+
+    assertThat(countDelayed()).isEqualTo(35);
+    assertThat(countRows(Tables.DELAY_INDEX) + sumUnindexedTimerCounts()).isEqualTo(35);
+    cluster.loop.advanceMs(60_100);
+    assertThat(worker.drainMessages()).hasSize(35);
+    assertThat(sumUnindexedTimerCounts()).isZero();
+    assertNoRowIsLeft();
+  }
+
+  @Test
   void workerOfThePreviousReleaseGetsATimerWithoutItsName() {
     commitTimers("k", setTimer("k", "deadline", 100));
     failOver(0);
@@ -256,11 +337,22 @@ class TimerTest {
     return cluster.sumStatistic(DISPATCH, ShardQueueStats::getDelayedCount);
   }
 
+  private long countRows(int table) {
+    return cluster.shards.stream().mapToLong(shard -> shard.countRows(table)).sum();
+  }
+
+  private long sumUnindexedTimerCounts() {
+    return cluster.shards.stream()
+        .flatMap(shard -> shard.listValues(Tables.QUEUE).stream())
+        .mapToLong(value -> RowCodec.parseRow(QueueRow.parser(), value).getUnindexedTimerCount())
+        .sum();
+  }
+
   private void assertNoRowIsLeft() {
     assertThat(countDelayed()).isZero();
     for (int table :
         List.of(Tables.TIMER, Tables.DELAYED_MESSAGE, Tables.DELAY_INDEX, Tables.MESSAGE)) {
-      assertThat(cluster.shards.stream().mapToLong(shard -> shard.countRows(table)).sum())
+      assertThat(countRows(table))
           .as("rows of table %d", table)
           .isZero();
     }

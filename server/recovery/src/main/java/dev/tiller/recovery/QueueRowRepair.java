@@ -1,5 +1,8 @@
 package dev.tiller.recovery;
 
+import dev.tiller.queue.rows.TimerRow;
+import dev.tiller.queue.ordering.TimerRows;
+import dev.tiller.queue.enqueue.UnindexedTimers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tiller.protocol.RouteKeys;
@@ -31,6 +34,7 @@ final class QueueRowRepair {
     NavigableMap<Long, QueueRow.Builder> queues = readRows(shard, rows);
     for (QueueRow.Builder queue : queues.values()) {
       queue.clearMessageCount().clearLeasedCount().clearParkedKeyCount().clearDelayedCount();
+      queue.clearUnindexedTimerCount().clearMinUnindexedDueMs().clearTimerIndexEndNumber();
       queue.setMessageCountError(0);
     }
     queues.forEach(
@@ -48,6 +52,12 @@ final class QueueRowRepair {
     for (Row row : rows.scanTable(Tables.DELAYED_MESSAGE, shard.range)) {
       QueueRow.Builder queue = getQueue(shard, queues, row.key().routeKey());
       queue.setDelayedCount(queue.getDelayedCount() + 1);
+    }
+    for (Row row : rows.scanTable(Tables.TIMER, shard.range)) {
+      TimerRow timer = RowCodec.parseRow(TimerRow.parser(), row.value());
+      if (timer.hasRecord()) {
+        UnindexedTimers.countTimer(getQueue(shard, queues, row.key().routeKey()), timer.getDueMs());
+      }
     }
     return queues;
   }
@@ -110,6 +120,7 @@ final class QueueRowRepair {
       } else if (range.end() < shard.getSourceRange().end()
           && range.end() < RouteKeys.getQueueEnd(RouteKeys.getQueueId(routeKey))) {
         queue.setDelayIndexNeedsTrim(true);
+        TimerRows.requestIndexing(queue, shard.getRow().getNextNumber());
       }
       queues.put(Math.max(routeKey, range.start()), queue);
     }
@@ -118,6 +129,7 @@ final class QueueRowRepair {
 
   /** The totals and the delay index stay with the parent. */
   private static void convertToChildRow(ShardPlan shard, QueueRow.Builder queue) {
+    TimerRows.requestIndexing(queue, shard.getRow().getNextNumber());
     queue
         .clearStoredTotal()
         .clearCommittedTotal()

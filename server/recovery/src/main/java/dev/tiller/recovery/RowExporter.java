@@ -1,5 +1,7 @@
 package dev.tiller.recovery;
 
+import dev.tiller.queue.rows.TimerRow;
+import dev.tiller.queue.enqueue.UnindexedTimers;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.ClusterMetadata;
@@ -50,18 +52,25 @@ public final class RowExporter {
     }
     exportTailRows(rows, range, false);
     for (Row row : scanExistingQueues(rows, Tables.DELAYED_MESSAGE, range)) {
-      OutgoingMessage message = DelayedRows.parseRecord(row.value()).getMessage();
-      long delayMs = Math.max(0, DelayedRows.getDueMs(row.key()) - System.currentTimeMillis());
-      sink.writeMessage(
-          getQueueName(row),
-          message.getKey(),
-          message.getHeadersList(),
-          message.getBody(),
-          delayMs);
+      exportDelayedMessage(
+          row, DelayedRows.parseRecord(row.value()).getMessage(), DelayedRows.getDueMs(row.key()));
+    }
+    for (Row row : scanExistingQueues(rows, Tables.TIMER, range)) {
+      TimerRow timer = RowCodec.parseRow(TimerRow.parser(), row.value());
+      if (timer.hasRecord()) {
+        exportDelayedMessage(
+            row, UnindexedTimers.parseRecord(row.key(), timer).getMessage(), timer.getDueMs());
+      }
     }
     for (Row row : scanExistingQueues(rows, Tables.STATE, range)) {
       sink.writeState(getQueueName(row), row.key().suffix(), row.value());
     }
+  }
+
+  private void exportDelayedMessage(Row row, OutgoingMessage message, long dueMs) throws IOException {
+    long delayMs = Math.max(0, dueMs - System.currentTimeMillis());
+    sink.writeMessage(
+        getQueueName(row), message.getKey(), message.getHeadersList(), message.getBody(), delayMs);
   }
 
   /**

@@ -137,7 +137,7 @@ final class DeliveryRateLimiter {
       return;
     }
     long waitingCount =
-        queue.getDepth() - queue.getCounts().getDelayIndexRowCount() - queue.leaseCount;
+        queue.getDepth() - queue.getDelayedDepth() - queue.leaseCount;
     int count =
         (int)
             Math.max(

@@ -14,6 +14,7 @@ import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.TimerRow;
+import dev.tiller.queue.rows.TimerRowOrBuilder;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +47,17 @@ public final class DelayedMessages {
 
   private static final long ALL_NUMBERS = Long.MAX_VALUE;
 
+  /** The suffix of a purge's cursor while it waits for the indexing. No row has a lower one. */
+  private static final ByteString INDEXING_SUFFIX = ByteString.fromHex("00");
+
   private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
   private final QueueTable queues;
   private final DelayedRows rows;
   private final QueueStepRunner steps;
   private final DelayTimers timers;
   private final TimerRows timerRows;
+  private final UnindexedTimers unindexedTimers;
   private final GrowthLimiter growth;
 
   /** The queue ID of each delayed message that is not yet committed. */
@@ -69,13 +76,15 @@ public final class DelayedMessages {
     this.growth = growth;
     this.runtime = runtime;
     this.queues = queues;
-    rows = new DelayedRows(runtime.store, metadata, queues);
+    this.metadata = metadata;
+    rows = new DelayedRows(runtime.store, queues);
     steps = new QueueStepRunner(runtime, queues);
+    unindexedTimers = new UnindexedTimers(runtime, queues, steps, this::indexTimer);
     timers =
         new DelayTimers(
             runtime,
             steps,
-            new DueMessageMover(runtime, queues, rows, writer),
+            new DueMessageMover(runtime, queues, rows, unindexedTimers, writer),
             this::storeMinDueTime);
   }
 
@@ -94,7 +103,9 @@ public final class DelayedMessages {
           if (!guard.getAsBoolean()) {
             return;
           }
-          if (queue.getCounts().getLegacyPurgeNumber() == ALL_NUMBERS
+          if (mustIndexTimers(queue, from)) {
+            callback.onPurged(0, new RowKey(from.table(), from.routeKey(), INDEXING_SUFFIX));
+          } else if (queue.getCounts().getLegacyPurgeNumber() == ALL_NUMBERS
               || runtime.catalog.isDeleted(queue.queueId)) {
             List<Row> purgedRows =
                 page.rows().stream()
@@ -116,10 +127,15 @@ public final class DelayedMessages {
    * Passes the wall clock time at which a key's first delayed message is due to {@code callback}.
    */
   public void findFirstDueMs(long routeKey, ByteString key, Consumer<OptionalLong> callback) {
-    scanFirstDueMs(
-        DelayedRows.getMessageBound(routeKey, key, 0),
-        DelayedRows.getMessageBound(routeKey, key, Long.MAX_VALUE),
-        callback);
+    // In this order, a timer that is indexed meanwhile is not missed.
+    unindexedTimers.findFirstDueMs(
+        routeKey,
+        key,
+        timerDueMs ->
+            scanFirstDueMs(
+                DelayedRows.getMessageBound(routeKey, key, 0),
+                DelayedRows.getMessageBound(routeKey, key, Long.MAX_VALUE),
+                dueMs -> callback.accept(LongStream.concat(timerDueMs.stream(), dueMs.stream()).min())));
   }
 
   /** Sets the listener that receives the route key of each new delayed message. */
@@ -139,19 +155,23 @@ public final class DelayedMessages {
             QueueRow counts = RowCodec.parseRow(QueueRow.parser(), row.value());
             KeyRange range = runtime.getQueueRange(RouteKeys.getQueueId(row.key().routeKey()));
             repair.startRepairs(range, counts);
+            unindexedTimers.scheduleSweep(range, counts);
             if (counts.getDelayIndexRowCount() > 0) {
               timers.scheduleKey(DelayedRows.getIndexBound(range, counts.getMinDueMs()));
             }
           }
           continuation.run();
         },
-        timers::start);
+        () -> {
+          timers.start();
+          unindexedTimers.startSweeps();
+        });
   }
 
-  /** Stores a message whose delay starts now, and returns the key of its index row. */
-  RowKey addMessage(QueueState queue, TransferRecord record) {
-    long nowMs = Math.max(0, runtime.loop.getWallClockMs());
-    return insertMessage(queue, record, nowMs + record.getMessage().getDelayMs());
+  /** Stores a message whose delay starts now. */
+  void addMessage(QueueState queue, TransferRecord record) {
+    long dueMs = computeDueMs(record.getMessage().getDelayMs());
+    insertMessage(queue, record, dueMs, metadata.allocateNumber());
   }
 
   /**
@@ -162,28 +182,10 @@ public final class DelayedMessages {
     RowKey rowKey = TimerRows.createKey(entry, timer.options().getTimerName());
     TimerRow oldRow = timerRows.getPinnedRow(rowKey);
     if (oldRow != null && oldRow.hasDueMs()) {
-      rows.cancelMessage(
-          entry.queue, DelayedRows.getMessageKey(entry.routeKey, entry.wrapKey(), oldRow));
-      growth.recordQuotaUse(
-          Tables.DELAYED_MESSAGE, entry.routeKey, entry.key.length, oldRow.getContentBytes(), -1);
-      int queueId = entry.queue.queueId;
-      runtime.store.afterCommit(
-          () ->
-              steps.runAfterRunningStep(
-                  queueId, () -> rows.forgetCancellation(oldRow.getNumber())));
+      cancelTimer(entry, oldRow);
     }
     if (!timer.options().getCancelsTimer()) {
-      int contentBytes = timer.content().bytes().getLength();
-      growth.recordQuotaUse(
-          Tables.DELAYED_MESSAGE, entry.routeKey, entry.key.length, contentBytes, 1);
-      RowKey indexKey = addMessage(entry.queue, RecordView.mergeExtras(timer, extras).build());
-      timerRows.writeRow(
-          rowKey,
-          TimerRow.newBuilder()
-              .setDueMs(Tables.getLeadingNumber(indexKey))
-              .setNumber(DelayedRows.getNumber(indexKey))
-              .setContentBytes(contentBytes)
-              .build());
+      timerRows.writeRow(rowKey, addTimer(entry, timer, extras));
       runtime.metrics.setTimers.increment();
     } else if (oldRow != null) {
       timerRows.writeRow(rowKey, null);
@@ -198,8 +200,78 @@ public final class DelayedMessages {
       counts.setLegacyDelayedCount(counts.getLegacyDelayedCount() - 1);
       TransferRecord migrated =
           record.toBuilder().clearPosition().clearDelayedNumber().clearDueAtMs().build();
-      insertMessage(queue, migrated, record.getDueAtMs());
+      insertMessage(queue, migrated, record.getDueAtMs(), metadata.allocateNumber());
     }
+  }
+
+  private long computeDueMs(long delayMs) {
+    return Math.max(0, runtime.loop.getWallClockMs()) + delayMs;
+  }
+
+  /** Returns the timer's row, which the caller must write. */
+  private TimerRow addTimer(KeyEntry entry, MessageView timer, @Nullable TransferRecord extras) {
+    TimerRow.Builder row =
+        TimerRow.newBuilder()
+            .setDueMs(computeDueMs(timer.delayMs()))
+            .setNumber(metadata.allocateNumber())
+            .setContentBytes(timer.content().bytes().getLength());
+    TransferRecord.Builder record = RecordView.mergeExtras(timer, extras);
+    if (unindexedTimers.tryAddTimer(entry.queue, row, record)) {
+      insertListener.accept(entry.routeKey);
+    } else {
+      insertMessage(entry.queue, record.build(), row.getDueMs(), row.getNumber());
+    }
+    recordQuotaUse(entry.routeKey, entry.key.length, row, 1);
+    return row.build();
+  }
+
+  private void cancelTimer(KeyEntry entry, TimerRow row) {
+    if (row.hasRecord()) {
+      unindexedTimers.removeTimer(entry.queue, row);
+    } else {
+      rows.deleteMessage(
+          entry.queue, DelayedRows.getMessageKey(entry.routeKey, entry.wrapKey(), row));
+    }
+    recordQuotaUse(entry.routeKey, entry.key.length, row, -1);
+    int queueId = entry.queue.queueId;
+    long number = row.getNumber();
+    rows.recordCancellation(number);
+    runtime.store.afterCommit(
+        () -> steps.runAfterRunningStep(queueId, () -> rows.forgetCancellation(number)));
+  }
+
+  /** Turns an unindexed timer that a step has read into a delayed message. */
+  private void indexTimer(QueueState queue, RowKey rowKey, TimerRow row) {
+    if (rows.isCancelled(row.getNumber())) {
+      return;
+    }
+    TransferRecord record = UnindexedTimers.parseRecord(rowKey, row);
+    TimerRow indexedRow = row.toBuilder().clearRecord().build();
+    unindexedTimers.removeTimer(queue, row);
+    insertMessage(queue, record, row.getDueMs(), row.getNumber());
+    timerRows.writeRow(rowKey, indexedRow);
+    int keyBytes = record.getMessage().getKey().size();
+    recordQuotaUse(rowKey.routeKey(), keyBytes, row, -1);
+    recordQuotaUse(rowKey.routeKey(), keyBytes, indexedRow, 1);
+  }
+
+  private void recordQuotaUse(long routeKey, int keyBytes, TimerRowOrBuilder row, int sign) {
+    int table = row.hasRecord() ? Tables.TIMER : Tables.DELAYED_MESSAGE;
+    growth.recordQuotaUse(table, routeKey, keyBytes, row.getContentBytes(), sign);
+  }
+
+  /** A purge that enters the shard has all timers indexed, and waits for that. */
+  private boolean mustIndexTimers(QueueState queue, RowKey cursor) {
+    if (runtime.catalog.isDeleted(queue.queueId)) {
+      return false;
+    }
+    if (cursor.suffix().isEmpty() && TimerRows.hasUnindexedTimers(queue.getCounts())) {
+      TimerRows.requestIndexing(queues.editCounts(queue), metadata.getRow().getNextNumber());
+      unindexedTimers.scheduleSweep(queue.range, queue.getCounts());
+      return true;
+    }
+    return cursor.suffix().equals(INDEXING_SUFFIX)
+        && queue.getCounts().getTimerIndexEndNumber() != 0;
   }
 
   private void purgeMessage(QueueState queue, Row row) {
@@ -213,8 +285,8 @@ public final class DelayedMessages {
     }
   }
 
-  private RowKey insertMessage(QueueState queue, TransferRecord record, long dueMs) {
-    RowKey indexKey = rows.insertMessage(queue, record, dueMs);
+  private void insertMessage(QueueState queue, TransferRecord record, long dueMs, long number) {
+    RowKey indexKey = rows.insertMessage(queue, record, dueMs, number);
     uncommittedQueueIds.add(queue.queueId);
     insertListener.accept(record.getMessage().getRouteKey());
     runtime.store.afterCommit(
@@ -222,7 +294,6 @@ public final class DelayedMessages {
           uncommittedQueueIds.remove(queue.queueId);
           timers.scheduleKey(indexKey);
         });
-    return indexKey;
   }
 
   /** Raises a queue's stored lowest due time, if {@code firstKey} bounds all its index rows. */

@@ -31,15 +31,13 @@ public final class DelayedRows {
   private static final int POSITION_BYTES = 2 * Long.BYTES;
 
   private final RowStore store;
-  private final ShardMetadata metadata;
   private final QueueTable queues;
 
   /** The numbers of cancelled timers whose rows a step may still read, or have read. */
   private final LongSet cancelledNumbers = new LongOpenHashSet();
 
-  DelayedRows(RowStore store, ShardMetadata metadata, QueueTable queues) {
+  DelayedRows(RowStore store, QueueTable queues) {
     this.store = store;
-    this.metadata = metadata;
     this.queues = queues;
   }
 
@@ -84,14 +82,14 @@ public final class DelayedRows {
   }
 
   /** Writes both rows of a message, and returns the key of the index row. */
-  RowKey insertMessage(QueueState queue, TransferRecord record, long dueMs) {
+  RowKey insertMessage(QueueState queue, TransferRecord record, long dueMs, long number) {
     OutgoingMessage message = record.getMessage();
     TransferRecord header =
         record.toBuilder().setMessage(message.toBuilder().clearDelayMs().clearBody()).build();
     Row row =
         new Row(
             createMessageKey(
-                message.getRouteKey(), message.getKey(), dueMs, metadata.allocateNumber()),
+                message.getRouteKey(), message.getKey(), dueMs, number),
             RowCodec.encodeRow(header, message.getBody()));
     store.insert(row.key(), row.value());
     QueueRow.Builder counts = queues.editCounts(queue);
@@ -109,15 +107,18 @@ public final class DelayedRows {
     }
   }
 
-  /** Does {@link #deleteMessage} outside a step. {@link #forgetCancellation} must follow. */
-  void cancelMessage(QueueState queue, RowKey messageKey) {
-    deleteMessage(queue, messageKey);
-    cancelledNumbers.add(getNumber(messageKey));
+  /** Records a deletion outside a step. {@link #forgetCancellation} must follow. */
+  void recordCancellation(long number) {
+    cancelledNumbers.add(number);
   }
 
   /** Returns whether a message that a step has read was deleted meanwhile. */
   boolean isCancelled(RowKey messageKey) {
-    return !cancelledNumbers.isEmpty() && cancelledNumbers.contains(getNumber(messageKey));
+    return isCancelled(getNumber(messageKey));
+  }
+
+  boolean isCancelled(long number) {
+    return cancelledNumbers.contains(number);
   }
 
   /** Ends {@link #isCancelled}, once no step can have read the message's rows. */

@@ -26,12 +26,14 @@ final class DueMessageMover implements DelayTimers.DueHandler {
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final DelayedRows rows;
+  private final UnindexedTimers unindexedTimers;
   private final MessageWriter writer;
 
   /** The message rows that running steps have read. Beyond one page, a step takes one message. */
   private long movingBytes;
 
-  DueMessageMover(ShardRuntime runtime, QueueTable queues, DelayedRows rows, MessageWriter writer) {
+  DueMessageMover(ShardRuntime runtime, QueueTable queues, DelayedRows rows, UnindexedTimers unindexedTimers, MessageWriter writer) {
+    this.unindexedTimers = unindexedTimers;
     this.runtime = runtime;
     this.queues = queues;
     this.rows = rows;
@@ -70,10 +72,18 @@ final class DueMessageMover implements DelayTimers.DueHandler {
           if (queue.getCounts().hasDelayIndexBuild()) {
             // A key's earlier message may not be indexed yet. The build schedules the queue again.
             onFinished.accept(null);
+          } else if (!precedesUnindexedTimers(queue, page.rows().get(0))) {
+            // A key's earlier timer may not be indexed yet. The sweep's steps alternate with these.
+            unindexedTimers.scheduleSweep(queue.range, queue.getCounts());
+            onFinished.accept(page.rows().get(0).key());
           } else {
             movePage(queue, page, nextKey -> findNextKey(nextKey, to, onFinished));
           }
         });
+  }
+
+  private static boolean precedesUnindexedTimers(QueueState queue, Row indexRow) {
+    return Tables.getLeadingNumber(indexRow.key()) < UnindexedTimers.getMinDueMs(queue.getCounts());
   }
 
   private void movePage(QueueState queue, ScanResult page, Consumer<@Nullable RowKey> onMoved) {
@@ -89,7 +99,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       } else {
         rows.deleteIndexRow(queue, row.key());
       }
-    } while (rowCount < page.rows().size() && movingBytes < runtime.sizes.pageBytes());
+    } while (rowCount < page.rows().size() && movingBytes < runtime.sizes.pageBytes() && precedesUnindexedTimers(queue, page.rows().get(rowCount)));
     long pageBytes = movingBytes - initialBytes;
     RowKey nextKey =
         rowCount < page.rows().size() ? page.rows().get(rowCount).key() : page.nextKey();

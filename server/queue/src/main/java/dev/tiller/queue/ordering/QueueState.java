@@ -99,9 +99,12 @@ public final class QueueState {
 
   /** Returns the number of messages in this shard, leased and delayed ones included. */
   public long getDepth() {
-    return counts.getMessageCount()
-        - counts.getMessageCountError()
-        + counts.getDelayIndexRowCount();
+    return counts.getMessageCount() - counts.getMessageCountError() + getDelayedDepth();
+  }
+
+  /** Returns the part of {@link #getDepth} that is not yet due. */
+  public long getDelayedDepth() {
+    return counts.getDelayIndexRowCount() + counts.getUnindexedTimerCount();
   }
 
   /** Returns the fraction of the queue's route keys that this shard has. */

@@ -109,6 +109,10 @@ public final class QueueTable {
       counts.setDelayIndexNeedsTrim(true);
       child.getDelayIndexBuildBuilder().setEndNumber(nextNumber).setCursorRouteKey(splitKey);
     }
+    TimerRows.requestIndexing(counts, nextNumber);
+    child
+        .setMinUnindexedDueMs(counts.getMinUnindexedDueMs())
+        .setTimerIndexEndNumber(counts.getTimerIndexEndNumber());
     counts.setMessageCount(counts.getMessageCount() - child.getMessageCount());
     counts.setLeasedCount(counts.getLeasedCount() - child.getLeasedCount());
     counts.clearMessageCountError();

@@ -74,6 +74,9 @@ final class RowEncoder {
     writeUnsigned(QueueRow.DELAY_INDEX_ROW_COUNT_FIELD_NUMBER, row.getDelayIndexRowCount());
     writeFlag(QueueRow.DELAY_INDEX_NEEDS_TRIM_FIELD_NUMBER, row.getDelayIndexNeedsTrim());
     writeUnsigned(QueueRow.MIN_DUE_MS_FIELD_NUMBER, row.getMinDueMs());
+    writeUnsigned(QueueRow.UNINDEXED_TIMER_COUNT_FIELD_NUMBER, row.getUnindexedTimerCount());
+    writeUnsigned(QueueRow.MIN_UNINDEXED_DUE_MS_FIELD_NUMBER, row.getMinUnindexedDueMs());
+    writeUnsigned(QueueRow.TIMER_INDEX_END_NUMBER_FIELD_NUMBER, row.getTimerIndexEndNumber());
     writeFixed64(QueueRow.SCAN_ROUTE_KEY_FIELD_NUMBER, row.getScanRouteKey());
     writeUnsigned(QueueRow.EXPIRED_TOTAL_FIELD_NUMBER, row.getExpiredTotal());
     writeUnsigned(QueueRow.MIN_MESSAGE_TTL_MS_FIELD_NUMBER, row.getMinMessageTtlMs());

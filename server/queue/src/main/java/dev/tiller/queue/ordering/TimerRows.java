@@ -3,7 +3,10 @@ package dev.tiller.queue.ordering;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.QueueRowOrBuilder;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.AbsentRowDetector;
@@ -97,6 +100,25 @@ public final class TimerRows {
   /** Returns the row key of the timer {@code name} of {@code entry}. */
   public static RowKey createKey(KeyEntry entry, String name) {
     return createKey(entry.routeKey, entry.wrapKey(), name);
+  }
+
+  /** Returns the ordering key within a row key. */
+  public static ByteString getOrderingKey(RowKey rowKey) {
+    ByteString suffix = rowKey.suffix();
+    return suffix.substring(
+        Short.BYTES, Short.BYTES + Shorts.fromBytes(suffix.byteAt(0), suffix.byteAt(1)));
+  }
+
+  /** Returns whether the queue with {@code counts} may have a timer with a {@code record}. */
+  public static boolean hasUnindexedTimers(QueueRowOrBuilder counts) {
+    return counts.getUnindexedTimerCount() > 0 || counts.getTimerIndexEndNumber() != 0;
+  }
+
+  /** Has all existing timers indexed, which also counts them anew. */
+  public static void requestIndexing(QueueRow.Builder counts, long nextNumber) {
+    if (hasUnindexedTimers(counts)) {
+      counts.clearUnindexedTimerCount().setTimerIndexEndNumber(nextNumber);
+    }
   }
 
   /** Makes {@code operation} wait for a row. Its body must release the result. */

@@ -54,7 +54,13 @@ public record QueueServiceSettings(
               description =
                   "How long a split pauses requests for an outbox that makes no progress. "
                       + "It waits twice as long for one that does.")
-          long splitTimeoutMs) {}
+          long splitTimeoutMs,
+      @Setting(
+              name = "timer-index-lead-ms",
+              defaultValue = "1 m",
+              min = "10 ms",
+              description = "How long before its due time a timer is indexed, at least.")
+          long timerIndexLeadMs) {}
 
   /** Counts and sizes. */
   public record Sizes(

@@ -40,6 +40,7 @@ final class RandomSettings {
     drawSetting("queue.flow.min-bytes-per-s", 256 << 10, 4 << 20);
     drawSetting("queue.timing.revocation-retention-ms", 1000, 600_000);
     drawSetting("queue.timing.session-retention-ms", 500, 2000, 600_000);
+    overrides.put("queue.timing.timer-index-lead-ms", "150");
     drawSetting("queue.sizes.max-window-bytes", 2000, 1 << 20);
     drawSetting("queue.sizes.small-send-bytes", 100, 1000);
     drawSetting("queue.sizes.page-rows", 1, 4, 64);
