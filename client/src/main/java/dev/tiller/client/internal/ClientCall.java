@@ -334,7 +334,9 @@ public final class ClientCall<T> implements Resource {
       return;
     }
     for (String name : distinctNames) {
-      lookUpName(name).whenFinished(lookup -> listener.accept(name, lookup));
+      QueueDirectory.Lookup result =
+          namesVerified ? lookUpName(name) : context.getQueues().resolveRecentName(name);
+      result.whenFinished(lookup -> listener.accept(name, lookup));
     }
   }
 

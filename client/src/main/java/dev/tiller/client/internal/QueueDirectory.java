@@ -1,5 +1,7 @@
 package dev.tiller.client.internal;
 
+import java.util.LinkedHashSet;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.RouteKeys;
@@ -28,6 +30,12 @@ public final class QueueDirectory {
   /** A full cache is cleared. */
   private static final int MAX_CACHED_QUEUES = 1 << 20;
 
+  /** Bounds the cache of a proxy's client, of which a broker has many. */
+  private static final int MAX_PROXY_CACHED_QUEUES = 4;
+
+  /** See {@link #resolveRecentName}. */
+  public static final long MAX_RECENT_AGE_MS = 20;
+
   private final EventLoop loop;
   private final ShardRouter router;
   private final long timeoutMs;
@@ -35,7 +43,7 @@ public final class QueueDirectory {
   private final Map<String, Lookup> pendingLookups = new HashMap<>();
 
   /** Has every unfinished lookup, the oldest first. */
-  private final Map<Lookup, Long> startTimesMs = new LinkedHashMap<>();
+  private final Set<Lookup> unfinishedLookups = new LinkedHashSet<>();
 
   private volatile boolean cacheEnabled = true;
 
@@ -45,6 +53,10 @@ public final class QueueDirectory {
     private @Nullable List<Consumer<Lookup>> listeners = new ArrayList<>(1);
     private int queueId = RouteKeys.MISSING_QUEUE_ID;
     private @Nullable TillerException failure;
+    private long startTimeMs;
+
+    /** Kept only by a proxy's client. */
+    private QueueDescriptor descriptor = QueueDescriptor.getDefaultInstance();
 
     /** A caller has joined after the request was sent, so the response may predate its call. */
     private boolean joined;
@@ -67,6 +79,10 @@ public final class QueueDirectory {
      */
     public int getQueueId() {
       return queueId;
+    }
+
+    public QueueDescriptor getDescriptor() {
+      return descriptor;
     }
 
     public @Nullable TillerException getFailure() {
@@ -118,6 +134,19 @@ public final class QueueDirectory {
   /** Returns the number of cached IDs. */
   public int getCachedCount() {
     return resolvedLookups.size();
+  }
+
+  /**
+   * Does {@link #refreshName}, unless a successful lookup has started within {@link
+   * #MAX_RECENT_AGE_MS}. Successive requests of a proxy's callers thus save a round trip.
+   */
+  public Lookup resolveRecentName(String name) {
+    Lookup lookup = resolvedLookups.get(name);
+    return lookup != null
+            && !cacheEnabled
+            && loop.getMonotonicMs() - lookup.startTimeMs < MAX_RECENT_AGE_MS
+        ? lookup
+        : refreshName(name);
   }
 
   /** Asks a broker, or joins a request that is in flight. */
@@ -176,20 +205,20 @@ public final class QueueDirectory {
             || failure.getCode() == ErrorCode.OVERLOADED);
   }
 
-  /** Keeps at most the latest ID from now on. Callable on any thread. */
+  /** Keeps only the latest few IDs from now on. Callable on any thread. */
   void disableCache() {
     cacheEnabled = false;
   }
 
   int getUnfinishedLookupCount() {
-    return startTimesMs.size();
+    return unfinishedLookups.size();
   }
 
   /** Returns the age of the oldest unfinished lookup, or 0. */
   long getMaxLookupAgeMs() {
-    return startTimesMs.isEmpty()
+    return unfinishedLookups.isEmpty()
         ? 0
-        : loop.getMonotonicMs() - startTimesMs.values().iterator().next();
+        : loop.getMonotonicMs() - unfinishedLookups.iterator().next().startTimeMs;
   }
 
   /** Drops a cached ID, because its queue was or may have been deleted. */
@@ -205,7 +234,8 @@ public final class QueueDirectory {
       lookup.notifyListeners();
       return lookup;
     }
-    startTimesMs.put(lookup, loop.getMonotonicMs());
+    lookup.startTimeMs = loop.getMonotonicMs();
+    unfinishedLookups.add(lookup);
     sendLookup(name, lookup, loop.getMonotonicMs() + timeoutMs);
     return lookup;
   }
@@ -228,15 +258,19 @@ public final class QueueDirectory {
   }
 
   private void finishLookup(String name, Lookup lookup, Response response) {
-    startTimesMs.remove(lookup);
+    unfinishedLookups.remove(lookup);
     if (response.hasFailure()) {
       lookup.failure = Errors.toReadException(response.getFailure());
       if (response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND) {
         invalidateName(name);
       }
     } else {
-      if (!cacheEnabled || resolvedLookups.size() >= MAX_CACHED_QUEUES) {
+      if (resolvedLookups.size() >= (cacheEnabled ? MAX_CACHED_QUEUES : MAX_PROXY_CACHED_QUEUES)) {
         resolvedLookups.clear();
+      }
+      if (!cacheEnabled) {
+        // The response's name would keep its frame in memory.
+        lookup.descriptor = response.getQueue().toBuilder().setName(name).build();
       }
       lookup.queueId = response.getQueue().getQueueId();
       // A delayed response or a stale broker must not restore the ID of a deleted queue.
@@ -244,7 +278,8 @@ public final class QueueDirectory {
           name,
           lookup,
           BinaryOperator.maxBy(
-              Comparator.comparingInt(value -> RouteKeys.toQueueNumber(value.queueId))));
+              Comparator.<Lookup>comparingInt(value -> RouteKeys.toQueueNumber(value.queueId))
+                  .thenComparingLong(value -> value.startTimeMs)));
     }
     lookup.notifyListeners();
   }

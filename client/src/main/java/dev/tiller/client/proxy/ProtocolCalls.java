@@ -1,5 +1,7 @@
 package dev.tiller.client.proxy;
 
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
@@ -34,12 +36,17 @@ public record ProtocolCalls(TillerClient client) {
         context,
         operation ->
             context
-                .getRouter()
-                .callAnyBroker(
-                    Request.newBuilder().setLookupQueue(LookupQueue.newBuilder().setName(name)),
-                    operation.getRemainingMs(),
-                    operation.afterTransientRead(
-                        response -> operation.complete(response.getQueue()))));
+                .getQueues()
+                .resolveRecentName(name)
+                .whenFinished(
+                    lookup -> {
+                      TillerException failure = lookup.getFailure();
+                      if (failure == null) {
+                        operation.complete(lookup.getDescriptor());
+                      } else {
+                        operation.fail(failure);
+                      }
+                    }));
   }
 
   /** Runs a request that changes nothing. */
@@ -47,9 +54,21 @@ public record ProtocolCalls(TillerClient client) {
     return getAdmin().readController(request, Function.identity());
   }
 
-  /** Runs a request that has an effect. */
+  /** Runs a request that has an effect, and waits until no earlier lookup is reused. */
   public CompletableFuture<ControllerResponse> writeController(ControllerRequest.Builder request) {
-    return getAdmin().writeController(request, response -> response);
+    ClientContext context = ((DefaultClient) client).getContext();
+    return getAdmin()
+        .writeController(request, response -> response)
+        .thenCompose(
+            response ->
+                ClientCall.<ControllerResponse>start(
+                    context,
+                    operation ->
+                        context
+                            .getLoop()
+                            .schedule(
+                                QueueDirectory.MAX_RECENT_AGE_MS,
+                                () -> operation.complete(response))).exceptionally(closed -> response));
   }
 
   /** Renews a lease, whose deadline may move backwards, and returns the time that is left. */

@@ -1,5 +1,7 @@
 package dev.tiller.client.internal.subscription;
 
+import dev.tiller.protocol.wire.Ticket;
+import org.jspecify.annotations.Nullable;
 import dev.tiller.protocol.packed.SubscriptionStatus;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +19,14 @@ public final class BacklogHistory {
   private static final int MAX_ENTRY_COUNT = 10_000;
   private static final long STALL_BACKOFF_MS = 10_000;
 
+  /**
+   * A subscription that enters a partition with a valid ticket can get grants that nobody reads.
+   * The partition must begin within this time after the ticket has arrived.
+   */
+  private static final long MAX_TICKET_AGE_MS = 20;
+
+  private record RecentTicket(Ticket ticket, long arrivalMs) {}
+
   private record Source(int shardId, List<Integer> queueIds) {}
 
   /** The least recently used comes first. */
@@ -24,6 +34,7 @@ public final class BacklogHistory {
 
   private final Map<Integer, Long> backoffEndTimesMsByShardId = new HashMap<>();
   private final Map<Integer, Long> roundTripsMsByShardId = new HashMap<>();
+  private final Map<Integer, RecentTicket> ticketsByShardId = new HashMap<>();
   private final Set<Source> probedSources = new HashSet<>();
 
   /** Hides the backlogs of a shard for {@link #STALL_BACKOFF_MS}. */
@@ -34,6 +45,16 @@ public final class BacklogHistory {
   /** Records how long the request for a ticket took, which a shard answers without a read. */
   void recordRoundTrip(int shardId, long roundTripMs) {
     roundTripsMsByShardId.put(shardId, roundTripMs);
+  }
+
+  void recordTicket(int shardId, Ticket ticket, long nowMs) {
+    ticketsByShardId.put(shardId, new RecentTicket(ticket, nowMs));
+  }
+
+  /** Returns a ticket that has just arrived for an earlier receive, or null. */
+  @Nullable Ticket findRecentTicket(int shardId, long nowMs) {
+    RecentTicket recent = ticketsByShardId.get(shardId);
+    return recent != null && nowMs - recent.arrivalMs() < MAX_TICKET_AGE_MS ? recent.ticket() : null;
   }
 
   /** Returns 0 if no round trip is known. */

@@ -194,10 +194,15 @@ final class ShardSubscription implements ResponseHandler {
                     ? 0
                     : allocator.activateAccount(account, owner.getCreditedShardCount()));
     sequence = request.getSequence();
-    mayBeAccepted = false;
     subscribedAtMs = context.getMonotonicMs();
+    // After a failure, a recent ticket says nothing about the connection.
+    Ticket ticket =
+        owner.isPolling() && failureCount == 0
+            ? context.getBacklogHistory().findRecentTicket(shard.getShardId(), subscribedAtMs)
+            : null;
+    mayBeAccepted = ticket != null;
     unansweredRequest = request.build();
-    sendRequest(unansweredRequest, Ticket.getDefaultInstance());
+    sendRequest(unansweredRequest, ticket == null ? Ticket.getDefaultInstance() : ticket);
   }
 
   private void sendRequest(Subscribe request, Ticket ticket) {
@@ -242,6 +247,12 @@ final class ShardSubscription implements ResponseHandler {
       context
           .getBacklogHistory()
           .recordRoundTrip(shard.getShardId(), context.getMonotonicMs() - subscribedAtMs);
+    }
+    if (hasTicket && owner.isPolling()) {
+      context
+          .getBacklogHistory()
+          .recordTicket(
+              shard.getShardId(), response.getFailure().getTicket(), context.getMonotonicMs());
     }
     if (hasTicket && state == State.SUBSCRIBED && unansweredRequest != null) {
       mayBeAccepted = true;
