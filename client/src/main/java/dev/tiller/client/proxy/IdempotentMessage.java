@@ -11,22 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param createdAt the time of the first attempt, or null for now
  * @param exactWindow zero selects the queue's window. Otherwise the key lasts this long and no
  *     longer, and until then a repeat is a duplicate whatever its content. At most a day.
+ * @param entryIndex distinguishes the messages of {@link Namespace#SQS_BATCH_INVOCATION} that have
+ *     one key, and is otherwise 0
  */
 public record IdempotentMessage(
     Message message,
     String idempotencyKey,
     @Nullable Instant createdAt,
     Namespace namespace,
-    Duration exactWindow) {
+    Duration exactWindow, int entryIndex) {
   /** Who has chosen the key. Equal keys in different namespaces are unrelated. */
   public enum Namespace {
     APPLICATION,
     SQS_DEDUPLICATION,
-    SQS_INVOCATION
+    SQS_BATCH_INVOCATION
   }
 
   /** Creates a message with an application's key. */
   public IdempotentMessage(Message message, String idempotencyKey, @Nullable Instant createdAt) {
-    this(message, idempotencyKey, createdAt, Namespace.APPLICATION, Duration.ZERO);
+    this(message, idempotencyKey, createdAt, Namespace.APPLICATION, Duration.ZERO, 0);
   }
 }

@@ -18,6 +18,7 @@ public final class IdempotentSends {
   public static final String FEATURE = "an idempotent send";
 
   public static final int MAX_KEY_BYTES = 256;
+  public static final int MAX_BATCH_ENTRY_COUNT = 10;
   public static final long MIN_WINDOW_MS = 1000;
   public static final long DEFAULT_WINDOW_MS = TimeUnit.DAYS.toMillis(1);
   public static final long MAX_WINDOW_MS = TimeUnit.DAYS.toMillis(366);
@@ -41,6 +42,11 @@ public final class IdempotentSends {
   /** Returns whether {@code send} is deduplicated by idempotency keys instead of sequences. */
   public static boolean isIdempotent(SendView send) {
     return !send.messages().isEmpty() && send.messages().get(0).options().hasIdempotency();
+  }
+
+  /** Returns whether messages with different {@code entry_index} values share the record. */
+  public static boolean isBatchEntry(Idempotency idempotency) {
+    return idempotency.getNamespace() == Idempotency.Namespace.SQS_BATCH_INVOCATION;
   }
 
   /** Returns the route key of an idempotent message, which is equal in all its attempts. */
@@ -92,10 +98,17 @@ public final class IdempotentSends {
     Failure failure =
         Validation.checkRange(
             "idempotency_key size in bytes", idempotency.getKey().size(), 1, MAX_KEY_BYTES);
+    boolean isBatchEntry = isBatchEntry(idempotency);
+    if (failure == null) {
+      // The record of a batch has no content hash.
+      failure =
+          Validation.checkRange(
+              "exact_window_ms", idempotency.getExactWindowMs(), isBatchEntry ? 1 : 0, DEFAULT_WINDOW_MS);
+    }
     if (failure == null) {
       failure =
           Validation.checkRange(
-              "exact_window_ms", idempotency.getExactWindowMs(), 0, DEFAULT_WINDOW_MS);
+              "entry_index", idempotency.getEntryIndex(), 0, isBatchEntry ? MAX_BATCH_ENTRY_COUNT - 1 : 0);
     }
     return failure != null
         ? failure

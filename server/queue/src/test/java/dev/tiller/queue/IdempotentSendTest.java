@@ -199,6 +199,27 @@ class IdempotentSendTest {
   }
 
   @Test
+  void entriesOfABatchShareARecordAndAreEachStoredOnce() {
+    List<IdempotentResult> first = getResults(submitSend(createEntry(0), createEntry(9)));
+    IdempotentResult other = sendMessage(createSend("key", "other"));
+    cluster.failOver(DISPATCH);
+
+    List<IdempotentResult> repeat =
+        getResults(submitSend(createEntry(0), createEntry(1), createEntry(9), createEntry(1)));
+
+    assertThat(repeat).map(IdempotentResult::getDuplicate).containsExactly(true, false, true, true);
+    long number = first.get(0).getNumber();
+    assertThat(first.get(1).getNumber()).isEqualTo(number + 9).isLessThan(other.getNumber());
+    assertThat(repeat)
+        .map(IdempotentResult::getNumber)
+        .containsExactly(number, number + 1, number + 9, number + 1);
+    assertThat(countRecords()).isEqualTo(2);
+    assertThat(drainQueue()).containsExactlyInAnyOrder("0", "1", "9", "other");
+    assertThat(submitSend(createEntry(10)).getFinalResponse().getFailure().getDetail())
+        .contains("entry_index");
+  }
+
+  @Test
   void fullQueueAnswersRepeatsAndAdmitsTheMessagesOfAKeyTogether() {
     cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxDepth(1));
 
@@ -261,6 +282,15 @@ class IdempotentSendTest {
         .setCreatedAtMs(createdAtMs);
     return message.setRouteKey(
         IdempotentSends.computeRouteKey(DISPATCH, MessageView.copyOf(message.build())));
+  }
+
+  private OutgoingMessage.Builder createEntry(int entryIndex) {
+    OutgoingMessage.Builder message = createSend("", "batch");
+    editIdempotency(message)
+        .setNamespace(Idempotency.Namespace.SQS_BATCH_INVOCATION)
+        .setExactWindowMs(5000)
+        .setEntryIndex(entryIndex);
+    return message.setBody(ByteString.copyFromUtf8(Integer.toString(entryIndex)));
   }
 
   private static Idempotency.Builder editIdempotency(OutgoingMessage.Builder message) {

@@ -1,5 +1,7 @@
 package dev.tiller.sqs;
 
+import java.util.function.Consumer;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.IdempotentMessage;
@@ -21,8 +23,8 @@ final class SendActions {
   private final String invocationId;
   private final Instant date;
 
-  /** The entries that one call stores in order: by group ID, or alone by their fields. */
-  private final Map<Object, List<PendingEntry>> groups = new LinkedHashMap<>();
+  /** The entries that one call stores in order: by group ID, which is empty for those without. */
+  private final Map<String, List<PendingEntry>> groups = new LinkedHashMap<>();
 
   private long sizeBytes;
 
@@ -69,34 +71,37 @@ final class SendActions {
   }
 
   private CompletableFuture<ObjectNode> addEntry(String entryId, Parameters fields) {
-    SendEntry entry = new SendEntry(fields, queue, entryId + " " + invocationId);
+    SendEntry entry = new SendEntry(fields, queue, entryId);
     sizeBytes += entry.getSizeBytes();
     String groupId = fields.findText("MessageGroupId");
     PendingEntry pending = new PendingEntry(entry, new CompletableFuture<>());
     groups
-        .computeIfAbsent(groupId == null ? fields : groupId, key -> new ArrayList<>())
+        .computeIfAbsent(groupId == null ? "" : groupId, key -> new ArrayList<>())
         .add(pending);
     return pending.result();
   }
 
   private CompletableFuture<Void> startSends() {
-    return request
-        .getCalls()
-        .lookUpQueue(queue)
-        .thenAccept(
-            descriptor ->
-                groups
-                    .values()
-                    .forEach(group -> sendGroup(group, descriptor.getSettings().getSqs())));
+    CompletableFuture<QueueDescriptor> lookup = request.getCalls().lookUpQueue(queue);
+    List<Consumer<SqsSettings>> senders = new ArrayList<>();
+    for (List<PendingEntry> group : groups.values()) {
+      // The key must not depend on the queue's settings, which can change between two attempts.
+      String invocationKey =
+          SendEntry.hashInvocation(invocationId, group.stream().map(PendingEntry::entry).toList());
+      senders.add(settings -> sendGroup(group, invocationKey, settings));
+    }
+    return lookup.thenAccept(
+        descriptor -> senders.forEach(sender -> sender.accept(descriptor.getSettings().getSqs())));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback passes each outcome on.
-  private void sendGroup(List<PendingEntry> group, SqsSettings settings) {
+  private void sendGroup(List<PendingEntry> group, String invocationKey, SqsSettings settings) {
     List<PendingEntry> accepted = new ArrayList<>();
     List<IdempotentMessage> messages = new ArrayList<>();
-    for (PendingEntry pending : group) {
+    for (int index = 0; index < group.size(); index++) {
+      PendingEntry pending = group.get(index);
       try {
-        messages.add(pending.entry().applySettings(settings, date));
+        messages.add(pending.entry().applySettings(settings, date, invocationKey, index));
         accepted.add(pending);
       } catch (SqsException refusal) {
         pending.result().completeExceptionally(refusal);

@@ -1,5 +1,6 @@
 package dev.tiller.sqs;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -41,13 +42,17 @@ final class SendEntry {
   private final boolean isFifo;
   private final boolean needsContentDeduplication;
   private final @Nullable Integer delayS;
-  private final String idempotencyKey;
+  private final String entryId;
+
+  /** Null on a standard queue. */
+  private final @Nullable String deduplicationKey;
 
   /** The fields of the reply that do not depend on the result. */
   private final ObjectNode digests = JsonOutput.createObject();
 
-  /** Throws the refusal of invalid {@code fields}. All attempts have one {@code entryIdentity}. */
-  SendEntry(Parameters fields, String queue, String entryIdentity) {
+  /** Throws the refusal of invalid {@code fields}. */
+  SendEntry(Parameters fields, String queue, String entryId) {
+    this.entryId = entryId;
     byte[] body = fields.findUtf8("MessageBody");
     if (body == null || body.length == 0) {
       throw Parameters.createMissing("MessageBody");
@@ -63,11 +68,11 @@ final class SendEntry {
     needsContentDeduplication = isFifo && deduplicationId == null;
     if (isFifo) {
       checkFifoFields(groupId, delayS);
-      idempotencyKey =
+      deduplicationKey =
           deduplicationId != null ? deduplicationId : MessageText.computeHexDigest("SHA-256", body);
-      headers.put(DEDUPLICATION_HEADER, idempotencyKey);
+      headers.put(DEDUPLICATION_HEADER, deduplicationKey);
     } else if (deduplicationId == null) {
-      idempotencyKey = hashInvocation(entryIdentity, digests);
+      deduplicationKey = null;
     } else {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
           "only a FIFO queue takes a MessageDeduplicationId");
@@ -80,8 +85,13 @@ final class SendEntry {
     return sizeBytes;
   }
 
-  /** Returns the message with the record that stores it once, or throws the queue's refusal. */
-  IdempotentMessage applySettings(SqsSettings settings, Instant date) {
+  /**
+   * Returns the message with the record that stores it once, or throws the queue's refusal.
+   *
+   * @param invocationKey the result of {@link #hashInvocation} for the entries of its group
+   * @param entryIndex the entry's index among those
+   */
+  IdempotentMessage applySettings(SqsSettings settings, Instant date, String invocationKey, int entryIndex) {
     int maxBytes = QueueAttributes.getMaxMessageBytes(settings);
     if (sizeBytes > maxBytes) {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
@@ -91,13 +101,14 @@ final class SendEntry {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
           "a FIFO queue without ContentBasedDeduplication needs a MessageDeduplicationId");
     }
-    return new IdempotentMessage(
+    Message delayed =
         message.withDelay(
-            Duration.ofSeconds(delayS == null || isFifo ? settings.getDelayS() : delayS)),
-        idempotencyKey,
-        date,
-        isFifo ? Namespace.SQS_DEDUPLICATION : Namespace.SQS_INVOCATION,
-        isFifo ? DEDUPLICATION_WINDOW : INVOCATION_WINDOW);
+            Duration.ofSeconds(delayS == null || isFifo ? settings.getDelayS() : delayS));
+    return deduplicationKey == null
+        ? new IdempotentMessage(
+            delayed, invocationKey, date, Namespace.SQS_BATCH_INVOCATION, INVOCATION_WINDOW, entryIndex)
+        : new IdempotentMessage(
+            delayed, deduplicationKey, date, Namespace.SQS_DEDUPLICATION, DEDUPLICATION_WINDOW, 0);
   }
 
   /** Call it once. */
@@ -128,9 +139,12 @@ final class SendEntry {
   }
 
   /** With the digests, a caller that reuses an invocation ID for other content loses nothing. */
-  private static String hashInvocation(String entryIdentity, ObjectNode digests) {
-    StringBuilder identity = new StringBuilder(entryIdentity);
-    digests.forEach(digest -> identity.append(' ').append(digest.textValue()));
+  static String hashInvocation(String invocationId, List<SendEntry> entries) {
+    StringBuilder identity = new StringBuilder(invocationId);
+    for (SendEntry entry : entries) {
+      identity.append('\n').append(entry.entryId);
+      entry.digests.forEach(digest -> identity.append(' ').append(digest.textValue()));
+    }
     byte[] hash = MessageText.createDigest("SHA-256").digest(identity.toString().getBytes(UTF_8));
     return Base64.getEncoder().encodeToString(Arrays.copyOf(hash, INVOCATION_HASH_BYTES));
   }

@@ -1,5 +1,7 @@
 package dev.tiller.client.internal.producer;
 
+import java.util.ArrayList;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.IdempotentReceipt;
@@ -69,25 +71,30 @@ public final class IdempotentSender {
         () -> {
           Errors.throwIfRefused(
               Validation.checkRange("message count", messages.size(), 1, MAX_MESSAGES_PER_CALL));
-          Message first = messages.get(0).message();
-          if (!messages.stream().skip(1).allMatch(next -> hasEqualKey(first, next.message()))) {
-            throw new TillerException(
-                ErrorCode.INVALID_REQUEST, "the messages must have the same queue and key");
+          IdempotentMessage first = messages.get(0);
+          List<MessageView> staged = new ArrayList<>(messages.size());
+          for (IdempotentMessage message : messages) {
+            if (!hasEqualRouteKey(first, message)) {
+              throw new TillerException(
+                  ErrorCode.INVALID_REQUEST,
+                  "the messages must have the same queue and key, or else the same idempotency key");
+            }
+            staged.add(stageMessage(message));
           }
           return startCall(
-              StagedMessage.getCatalogName(first),
-              messages.stream().map(this::stageMessage).toList(),
+              StagedMessage.getCatalogName(first.message()),
+              staged,
               Function.identity(),
               () -> {});
         });
   }
 
-  private static boolean hasEqualKey(Message first, Message second) {
-    String key = first.key();
-    return first.queue().equals(second.queue())
-        && first.isTopic() == second.isTopic()
-        && key != null
-        && key.equals(second.key());
+  private static boolean hasEqualRouteKey(IdempotentMessage first, IdempotentMessage second) {
+    String key = first.message().key();
+    return first.message().queue().equals(second.message().queue())
+        && first.message().isTopic() == second.message().isTopic()
+        && Objects.equals(key, second.message().key())
+        && (key != null || Objects.equals(first.idempotencyKey(), second.idempotencyKey()));
   }
 
   private MessageView stageMessage(IdempotentMessage message) {
@@ -104,6 +111,7 @@ public final class IdempotentSender {
         Idempotency.newBuilder()
             .setKey(ByteString.copyFromUtf8(key))
             .setCreatedAtMs(createdAtMs)
+            .setEntryIndex(message.entryIndex())
             .setNamespace(Idempotency.Namespace.valueOf(message.namespace().name()))
             .setExactWindowMs(
                 (int)

@@ -174,6 +174,7 @@ public final class IdempotentSendHandler {
       for (int index = 0; index < messages.size(); index++) {
         result.addIdempotentResults(executeMessage(queue, index));
       }
+      entries.forEach(records::writeIfChanged);
       if (admittedRouteKey >= 0) {
         trimmer.onRecordsStored(queueId);
         // The records of a deleted topic are found through this row too.
@@ -184,13 +185,16 @@ public final class IdempotentSendHandler {
     }
 
     private IdempotentResult.Builder executeMessage(QueueDescriptor queue, int index) {
-      MessageView message = messages.get(index);
       Idempotency idempotency = getIdempotency(index);
       RecordCache.Entry entry = entries.get(index);
-      long contentHash = hasher.computeHash(message);
+      boolean isBatchEntry = IdempotentSends.isBatchEntry(idempotency);
+      long contentHash = isBatchEntry ? 0 : hasher.computeHash(messages.get(index));
+      int entryBit = isBatchEntry ? 1 << idempotency.getEntryIndex() : 0;
       IdempotencyRecordRow record = entry.row;
-      if (record != null && !isReplaceable(record, idempotency)) {
-        return answerRepeat(record, idempotency, contentHash);
+      IdempotencyRecordRow liveRecord =
+          record == null || isReplaceable(record, idempotency) ? null : record;
+      if (liveRecord != null && (liveRecord.getStoredEntryBits() & entryBit) == entryBit) {
+        return answerRepeat(liveRecord, idempotency, contentHash);
       }
       long windowMs = IdempotentSends.getWindowMs(queue.getSettings());
       Failure failure = checkCreationTime(idempotency.getCreatedAtMs(), windowMs);
@@ -213,17 +217,22 @@ public final class IdempotentSendHandler {
         admission.getQuotas().recordRow(entry.rowKey);
       }
       long previousTimeMs = record == null ? 0 : record.getTimeMs();
-      records.writeRecord(
-          entry,
-          IdempotencyRecordRow.newBuilder()
-              .setShardId(runtime.shardId)
-              .setNumber(metadata.allocateNumber())
+      IdempotencyRecordRow.Builder row =
+          liveRecord == null ? createRecord(isBatchEntry) : liveRecord.toBuilder();
+      entry.setRow(
+          row.setStoredEntryBits(row.getStoredEntryBits() | entryBit)
               .setContentHash(contentHash)
               .setTimeMs(Math.max(previousTimeMs, computeTimeMs(idempotency, windowMs)))
               .setStoredTickClockMs(metadata.getTickClockMs())
               .setExactWindowMs(idempotency.getExactWindowMs())
               .build());
-      return storeMessage(index, requireNonNull(entry.row));
+      return storeMessage(index, describeMessage(requireNonNull(entry.row), idempotency));
+    }
+
+    private IdempotencyRecordRow.Builder createRecord(boolean isBatch) {
+      return IdempotencyRecordRow.newBuilder()
+          .setShardId(runtime.shardId)
+          .setNumber(metadata.allocateNumbers(isBatch ? IdempotentSends.MAX_BATCH_ENTRY_COUNT : 1));
     }
 
     /** A late copy of the send that made {@code record} is a duplicate at any age. */
@@ -246,7 +255,7 @@ public final class IdempotentSendHandler {
                         + " ttl_ms"));
       }
       runtime.metrics.duplicateMessages.increment();
-      return describeMessage(record).setDuplicate(true);
+      return describeMessage(record, idempotency).setDuplicate(true);
     }
 
     private @Nullable Failure checkCreationTime(long createdAtMs, long windowMs) {
@@ -299,26 +308,26 @@ public final class IdempotentSendHandler {
           : Longs.constrainToRange(nowMs, createdAtMs, createdAtMs + windowMs);
     }
 
-    private IdempotentResult.Builder storeMessage(int index, IdempotencyRecordRow record) {
+    private IdempotentResult.Builder storeMessage(int index, IdempotentResult.Builder receipt) {
       // The ID is assigned here, because a delayed message would get one only when it is due.
       TransferRecord.Builder extras = TransferRecord.newBuilder();
       extras
           .getMessageBuilder()
           .getOriginBuilder()
-          .setShardId(record.getShardId())
-          .setNumber(record.getNumber());
+          .setShardId(receipt.getShardId())
+          .setNumber(receipt.getNumber());
       if (expansion == null) {
         writer.storeMessage(messages.get(index), extras.build());
       } else {
         expansion.storeCopies(outboxOwner, index, index + 1, extras.build());
       }
-      return describeMessage(record);
+      return receipt;
     }
   }
 
-  private static IdempotentResult.Builder describeMessage(IdempotencyRecordRow record) {
+  private static IdempotentResult.Builder describeMessage(IdempotencyRecordRow record, Idempotency idempotency) {
     return IdempotentResult.newBuilder()
         .setShardId(record.getShardId())
-        .setNumber(record.getNumber());
+        .setNumber(record.getNumber() + idempotency.getEntryIndex());
   }
 }

@@ -27,6 +27,8 @@ final class RecordCache {
     final RowKey rowKey;
     @Nullable IdempotencyRecordRow row;
     private int pinCount;
+    private boolean isStored;
+    private boolean isChanged;
 
     /** Null unless the row is being read. */
     private @Nullable List<DependentTask> waiters;
@@ -35,7 +37,14 @@ final class RecordCache {
       this.rowKey = rowKey;
     }
 
+    /** Adds or replaces the record. {@link #writeIfChanged} must follow in the same task. */
+    void setRow(IdempotencyRecordRow newRow) {
+      row = newRow;
+      isChanged = true;
+    }
+
     private void onRead(@Nullable ByteString value) {
+      isStored = value != null;
       row = value == null ? null : RowCodec.parseRow(IdempotencyRecordRow.parser(), value);
       List<DependentTask> tasks = requireNonNull(waiters);
       waiters = null;
@@ -78,15 +87,20 @@ final class RecordCache {
     }
   }
 
-  /** Adds or replaces an acquired record in the open batch. */
-  void writeRecord(Entry entry, IdempotencyRecordRow row) {
-    if (entry.row == null) {
-      absentRecords.onRowWritten(AbsentRowDetector.hashRowKey(entry.rowKey));
-      store.insert(entry.rowKey, row.toByteString());
-    } else {
-      store.put(entry.rowKey, row.toByteString());
+  /** Writes an acquired record to the open batch. */
+  void writeIfChanged(Entry entry) {
+    if (!entry.isChanged) {
+      return;
     }
-    entry.row = row;
+    ByteString value = requireNonNull(entry.row).toByteString();
+    if (entry.isStored) {
+      store.put(entry.rowKey, value);
+    } else {
+      absentRecords.onRowWritten(AbsentRowDetector.hashRowKey(entry.rowKey));
+      store.insert(entry.rowKey, value);
+    }
+    entry.isStored = true;
+    entry.isChanged = false;
   }
 
   private void loadRecord(Entry entry) {

@@ -99,8 +99,13 @@ public final class ShardMetadata {
 
   /** Returns a number that neither this shard nor a shard that it was split from has used. */
   public long allocateNumber() {
+    return allocateNumbers(1);
+  }
+
+  /** Returns the first of {@code count} consecutive new numbers. */
+  public long allocateNumbers(int count) {
     long number = row.getNextNumber();
-    row.setNextNumber(number + 1);
+    row.setNextNumber(number + count);
     return number;
   }
 
