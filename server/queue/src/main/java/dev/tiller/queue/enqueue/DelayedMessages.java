@@ -169,9 +169,10 @@ public final class DelayedMessages {
   }
 
   /** Stores a message whose delay starts now. */
-  void addMessage(QueueState queue, TransferRecord record) {
-    long dueMs = computeDueMs(record.getMessage().getDelayMs());
-    insertMessage(queue, record, dueMs, metadata.allocateNumber());
+  void addMessage(QueueState queue, TransferRecord.Builder record) {
+    long dueMs = computeDueMs(record.getMessageOrBuilder().getDelayMs());
+    long number = metadata.allocateNumber();
+    insertMessage(queue, assignMessageId(record, number).build(), dueMs, number);
   }
 
   /**
@@ -208,6 +209,14 @@ public final class DelayedMessages {
     return Math.max(0, runtime.loop.getWallClockMs()) + delayMs;
   }
 
+  /** An ID that was assigned at the due time would differ in a cluster restored before then. */
+  private TransferRecord.Builder assignMessageId(TransferRecord.Builder record, long number) {
+    if (!record.getMessageOrBuilder().hasOrigin()) {
+      record.getMessageBuilder().getOriginBuilder().setShardId(runtime.shardId).setNumber(number);
+    }
+    return record;
+  }
+
   /** Returns the timer's row, which the caller must write. */
   private TimerRow addTimer(KeyEntry entry, MessageView timer, @Nullable TransferRecord extras) {
     TimerRow.Builder row =
@@ -215,7 +224,7 @@ public final class DelayedMessages {
             .setDueMs(computeDueMs(timer.delayMs()))
             .setNumber(metadata.allocateNumber())
             .setContentBytes(timer.content().bytes().getLength());
-    TransferRecord.Builder record = RecordView.mergeExtras(timer, extras);
+    TransferRecord.Builder record = assignMessageId(RecordView.mergeExtras(timer, extras), row.getNumber());
     if (unindexedTimers.tryAddTimer(entry.queue, row, record)) {
       insertListener.accept(entry.routeKey);
     } else {

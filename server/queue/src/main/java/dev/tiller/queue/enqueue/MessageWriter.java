@@ -163,7 +163,7 @@ public final class MessageWriter {
       delayedMessages.addLegacyMessage(
           entry.queue, RecordView.mergeExtras(message, extras).build());
     } else if (message.delayMs() > 0) {
-      delayedMessages.addMessage(entry.queue, RecordView.mergeExtras(message, extras).build());
+      delayedMessages.addMessage(entry.queue, RecordView.mergeExtras(message, extras));
     } else {
       editor.appendMessage(entry, message, extras);
     }

@@ -309,7 +309,7 @@ public final class IdempotentSendHandler {
     }
 
     private IdempotentResult.Builder storeMessage(int index, IdempotentResult.Builder receipt) {
-      // The ID is assigned here, because a delayed message would get one only when it is due.
+      // The receipt has the ID, also of a topic's copies, which other shards store later.
       TransferRecord.Builder extras = TransferRecord.newBuilder();
       extras
           .getMessageBuilder()

@@ -151,7 +151,7 @@ public final class KeyEditor {
     String timerName = message.attributes().getTimerName();
     if (!timerName.isEmpty()) {
       timerRows.deleteIfCurrent(
-          TimerRows.createKey(key.routeKey(), key.suffix(), timerName), message.number());
+          TimerRows.createKey(key.routeKey(), key.suffix(), timerName), message.getArrivalNumber());
     }
   }
 

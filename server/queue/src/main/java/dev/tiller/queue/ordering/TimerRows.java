@@ -47,7 +47,7 @@ public final class TimerRows {
 
     /** Returns whether {@code message} is the timer's current due message. */
     public boolean isCurrent(StoredMessage message) {
-      return isCurrent(message.number());
+      return isCurrent(message.getArrivalNumber());
     }
 
     private boolean isCurrent(long messageNumber) {

@@ -143,6 +143,26 @@ class RestoreScenarioTest {
   }
 
   @ScenarioTest
+  void delayedMessagesAndTimersKeepTheirIds(Pipeline source) {
+    source.saveMessages(KEY, "a");
+    List<TimerChange> timers =
+        List.of(
+            TimerChange.set("indexed", Duration.ofSeconds(20), new byte[1000]),
+            TimerChange.set("unindexed", Duration.ofSeconds(25), new byte[0]));
+    String lease = receiveMessage(source).lease();
+    source.awaitResult(getRequests(source).commit(lease, 1, StateChange.KEEP, List.of(), timers));
+    source.saveMessage(createMessage(KEY, "b").withDelay(Duration.ofSeconds(30)));
+    createBackup(source);
+    source.runForMs(31_000);
+    List<String> expectedIds = commitMessages(source, 3);
+
+    Pipeline copy = restoreCopy(source, 3);
+    copy.runForMs(31_000);
+
+    assertThat(commitMessages(copy, 3)).doesNotHaveDuplicates().isEqualTo(expectedIds);
+  }
+
+  @ScenarioTest
   void topicsAndIdempotencyRecordsContinue(Pipeline source) {
     TopicAdmin topics = source.getAdmin().getTopicAdmin();
     source.awaitResult(topics.putTopic("events"));
@@ -399,6 +419,18 @@ class RestoreScenarioTest {
         pipeline.awaitResult(getRequests(pipeline).receive(INPUT, LONG_LEASE));
     assertThat(deliveries).hasSize(1);
     return deliveries.get(0);
+  }
+
+  /** Returns the messages' IDs. */
+  private static List<String> commitMessages(Pipeline pipeline, int count) {
+    List<String> messageIds = new ArrayList<>();
+    while (messageIds.size() < count) {
+      Delivery delivery = receiveMessage(pipeline);
+      messageIds.add(delivery.messageId());
+      pipeline.awaitResult(
+          getRequests(pipeline).commit(delivery.lease(), 1, StateChange.KEEP, List.of(), List.of()));
+    }
+    return messageIds;
   }
 
   private static ClusterStatus getStatus(Pipeline pipeline) {
