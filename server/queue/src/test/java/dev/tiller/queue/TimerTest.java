@@ -91,6 +91,19 @@ class TimerTest {
   }
 
   @Test
+  void recentTimersAreReplacedAndCancelledWithoutARead() {
+    commitTimers("k", setTimer("k", "near", 1000), setTimer("k", "distant", 60_000));
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.pauseReads(key -> key.table() == Tables.TIMER);
+
+    commitTimers("k", setTimer("k", "near", 60_000), setTimer("k", "distant", 1000));
+    commitTimers("k", cancelTimer("k", "near"), cancelTimer("k", "distant"));
+
+    assertThat(store.resumeReads()).isZero();
+    assertNoRowIsLeft();
+  }
+
+  @Test
   void timerCanSetItselfAgain() {
     commitTimers("k", setTimer("k", "poll", 100));
     cluster.loop.advanceMs(120);

@@ -1,5 +1,8 @@
 package dev.tiller.queue.ordering;
 
+import dev.tiller.queue.runtime.StateCache;
+import dev.tiller.shard.RowLookup;
+import dev.tiller.transport.buffer.SharedBuffer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -75,10 +78,17 @@ public final class TimerRows {
 
   private final RowStore store;
   private final AbsentRowDetector absentRows;
+
+  /** Has the latest written rows, with an empty {@code record} if they have one. */
+  private final StateCache cache;
+
+  private final int cacheNamespace;
   private final Map<RowKey, Pin> pins = new HashMap<>();
 
   TimerRows(ShardRuntime runtime) {
     store = runtime.store;
+    cache = runtime.stateCache;
+    cacheNamespace = cache.createNamespace();
     absentRows =
         new AbsentRowDetector(
             store,
@@ -136,8 +146,14 @@ public final class TimerRows {
 
   private void loadRow(Pin pin) {
     RowKey rowKey = pin.rowKey;
-    if (absentRows.isAbsent(rowKey.routeKey(), AbsentRowDetector.hashRowKey(rowKey))) {
+    long hash = AbsentRowDetector.hashRowKey(rowKey);
+    if (absentRows.isAbsent(rowKey.routeKey(), hash)) {
       pin.onRead(null);
+      return;
+    }
+    RowLookup cached = cache.findState(cacheNamespace, hash, rowKey.suffix().toByteArray());
+    if (cached != RowLookup.NOT_IN_MEMORY) {
+      pin.onRead(cached == RowLookup.FOUND ? cache.getFoundState().copyToByteString() : null);
       return;
     }
     store.beginLookup(rowKey.table(), rowKey.routeKey()).writeBytes(rowKey.suffix());
@@ -148,7 +164,7 @@ public final class TimerRows {
     }
   }
 
-  /** Returns the value of a pinned row, or null if there is no such timer. */
+  /** Returns a pinned row, whose {@code record} may be empty, or null if there is no such timer. */
   public @Nullable TimerRow getPinnedRow(RowKey rowKey) {
     Pin pin = pins.get(rowKey);
     checkState(pin != null && pin.waiters == null, "the timer's row is not pinned");
@@ -158,9 +174,15 @@ public final class TimerRows {
   /** Replaces a row, or deletes it if {@code row} is null. */
   public void writeRow(RowKey rowKey, @Nullable TimerRow row) {
     Pin pin = pins.get(rowKey);
+    long hash = AbsentRowDetector.hashRowKey(rowKey);
+    SharedBuffer cachedValue = null;
     if (row != null) {
-      absentRows.onRowWritten(AbsentRowDetector.hashRowKey(rowKey));
+      absentRows.onRowWritten(hash);
+      TimerRow header = row.hasRecord() ? row.toBuilder().setRecord(ByteString.EMPTY).build() : row;
+      cachedValue = SharedBuffer.wrap(header.toByteArray());
     }
+    // The cache has one slot per route key, and a key can have several timers.
+    cache.putState(cacheNamespace, hash, rowKey.suffix().toByteArray(), cachedValue);
     if (row == null) {
       store.delete(rowKey);
     } else if (pin != null && pin.waiters == null && pin.row == null) {
