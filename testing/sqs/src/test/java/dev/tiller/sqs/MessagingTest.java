@@ -74,7 +74,7 @@ class MessagingTest {
   }
 
   @Test
-  void repeatedInvocationStoresEachEntryOnceAndLosesNoOtherContent() {
+  void repeatedInvocationIsStoredOnceAndOneWithOtherContentIsAnotherSend() {
     TestQueue queue = TestQueue.createStandard(sqs);
     String template =
         "{'QueueUrl': '%s', 'Entries': [{'Id': '1', 'MessageBody': 'a'}, {'Id': '2', 'MessageBody': '%s'}]}";
@@ -86,8 +86,8 @@ class MessagingTest {
         .isEqualTo(first);
     callAction("SendMessageBatch", template.formatted(queue.url(), "b"), header);
 
-    assertThat(queue.getCounts()).containsExactly(3, 0, 0);
-    assertThat(queue.consumeBodies(3)).containsExactlyInAnyOrder("a", "a", "b");
+    assertThat(queue.getCounts()).containsExactly(4, 0, 0);
+    assertThat(queue.consumeBodies(4)).containsExactlyInAnyOrder("a", "a", "a", "b");
   }
 
   @Test
