@@ -1,7 +1,5 @@
 package dev.tiller.client.internal;
 
-import java.util.LinkedHashSet;
-import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.RouteKeys;
@@ -10,6 +8,7 @@ import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LookupQueue;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
@@ -17,7 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -144,8 +144,9 @@ public final class ClientGroup implements AutoCloseable {
 
   /**
    * Makes idempotent sends without blocking, and returns one receipt for each: of one message, or
-   * of up to ten with the same queue and either the same key or, without keys, the same idempotency key. Those that are no duplicates are admitted together
-   * and stored in order. A refusal means that this call stored none.
+   * of up to ten with the same queue and either the same key or, without keys, the same idempotency
+   * key. Those that are no duplicates are admitted together and stored in order. A refusal means
+   * that this call stored none.
    */
   public static CompletableFuture<List<IdempotentReceipt>> sendIdempotent(
       TillerClient client, List<IdempotentMessage> messages) {

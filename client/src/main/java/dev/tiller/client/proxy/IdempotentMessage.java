@@ -19,7 +19,8 @@ public record IdempotentMessage(
     String idempotencyKey,
     @Nullable Instant createdAt,
     Namespace namespace,
-    Duration exactWindow, int entryIndex) {
+    Duration exactWindow,
+    int entryIndex) {
   /** Who has chosen the key. Equal keys in different namespaces are unrelated. */
   public enum Namespace {
     APPLICATION,

@@ -1,20 +1,18 @@
 package dev.tiller.client.proxy;
 
-import dev.tiller.client.TillerException;
-import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.admin.DefaultAdminClient;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
-import dev.tiller.protocol.wire.LookupQueue;
 import dev.tiller.protocol.wire.QueueDescriptor;
-import dev.tiller.protocol.wire.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -62,13 +60,14 @@ public record ProtocolCalls(TillerClient client) {
         .thenCompose(
             response ->
                 ClientCall.<ControllerResponse>start(
-                    context,
-                    operation ->
-                        context
-                            .getLoop()
-                            .schedule(
-                                QueueDirectory.MAX_RECENT_AGE_MS,
-                                () -> operation.complete(response))).exceptionally(closed -> response));
+                        context,
+                        operation ->
+                            context
+                                .getLoop()
+                                .schedule(
+                                    QueueDirectory.MAX_RECENT_AGE_MS,
+                                    () -> operation.complete(response)))
+                    .exceptionally(closed -> response));
   }
 
   /** Renews a lease, whose deadline may move backwards, and returns the time that is left. */

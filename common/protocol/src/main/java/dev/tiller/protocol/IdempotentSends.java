@@ -103,12 +103,18 @@ public final class IdempotentSends {
       // The record of a batch has no content hash.
       failure =
           Validation.checkRange(
-              "exact_window_ms", idempotency.getExactWindowMs(), isBatchEntry ? 1 : 0, DEFAULT_WINDOW_MS);
+              "exact_window_ms",
+              idempotency.getExactWindowMs(),
+              isBatchEntry ? 1 : 0,
+              DEFAULT_WINDOW_MS);
     }
     if (failure == null) {
       failure =
           Validation.checkRange(
-              "entry_index", idempotency.getEntryIndex(), 0, isBatchEntry ? MAX_BATCH_ENTRY_COUNT - 1 : 0);
+              "entry_index",
+              idempotency.getEntryIndex(),
+              0,
+              isBatchEntry ? MAX_BATCH_ENTRY_COUNT - 1 : 0);
     }
     return failure != null
         ? failure

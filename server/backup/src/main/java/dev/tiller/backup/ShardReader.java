@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,8 @@ public final class ShardReader implements Closeable {
   private long rowCount;
   private int checksum;
   private @Nullable RowKey lastKey;
+  private byte[] lastBlock = {};
+  private int lastSuffixOffset;
 
   ShardReader(BackupLocation location, ShardBackup shard) throws IOException {
     file = shard.getFiles(0);
@@ -60,10 +63,13 @@ public final class ShardReader implements Closeable {
     long routeKey = block.getLong();
     int suffixBytes = Short.toUnsignedInt(block.getShort());
     int valueBytes = block.getInt();
+    int suffixOffset = block.position();
     RowKey key = new RowKey(table, routeKey, readSlice(suffixBytes));
     checkIntact(table >= 1 && range.contains(routeKey), "a row is outside its shard");
-    checkIntact(lastKey == null || lastKey.compareTo(key) < 0, "its rows are not in order");
+    checkIntact(isAboveLastKey(key, suffixOffset), "its rows are not in order");
     lastKey = key;
+    lastBlock = block.array();
+    lastSuffixOffset = suffixOffset;
     rowCount++;
     return new Row(key, readSlice(valueBytes));
   }
@@ -76,6 +82,18 @@ public final class ShardReader implements Closeable {
   @Override
   public void close() throws IOException {
     input.close();
+  }
+
+  /** Neighbours share long prefixes, which arrays compare faster than slices do. */
+  private boolean isAboveLastKey(RowKey key, int suffixOffset) {
+    if (lastKey == null || lastKey.table() != key.table() || lastKey.routeKey() != key.routeKey()) {
+      return lastKey == null || lastKey.compareTo(key) < 0;
+    }
+    int lastEndOffset = lastSuffixOffset + lastKey.suffix().size();
+    int endOffset = suffixOffset + key.suffix().size();
+    return Arrays.compareUnsigned(
+            lastBlock, lastSuffixOffset, lastEndOffset, block.array(), suffixOffset, endOffset)
+        < 0;
   }
 
   private void readBlock() throws IOException {

@@ -146,6 +146,7 @@ public final class LocalCluster implements AutoCloseable {
     // The brokers refuse a restore unless they are empty or already have that backup.
     if (isNew || options.restoreOptions != null) {
       awaitBrokers(brokers, metrics -> true);
+      options.beforeForming.accept(this);
       try (TillerClient client = createClientBuilder().requestTimeout(READY_TIMEOUT).build()) {
         formCluster(client.getAdminClient());
       } catch (CompletionException e) {
@@ -224,6 +225,7 @@ public final class LocalCluster implements AutoCloseable {
     private ClusterOptions clusterOptions = ClusterOptions.DEFAULT;
     private @Nullable RestoreOptions restoreOptions;
     private Consumer<BackupProgress> onRestoreProgress = progress -> {};
+    private Consumer<LocalCluster> beforeForming = cluster -> {};
     private boolean gracefulShutdown;
 
     private Builder(int brokerCount) {
@@ -270,6 +272,12 @@ public final class LocalCluster implements AutoCloseable {
     public Builder restoreFrom(RestoreOptions options, Consumer<BackupProgress> onProgress) {
       restoreOptions = options;
       onRestoreProgress = onProgress;
+      return this;
+    }
+
+    /** Sets what runs once the brokers answer, before they are initialized or restored. */
+    public Builder beforeForming(Consumer<LocalCluster> action) {
+      beforeForming = action;
       return this;
     }
 

@@ -1,6 +1,5 @@
 package dev.tiller.queue;
 
-import java.util.List;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.FailureCode;
@@ -11,6 +10,7 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.testsupport.InMemoryRowStore;
 import dev.tiller.transport.EventLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -1,7 +1,5 @@
 package dev.tiller.queue;
 
-import dev.tiller.queue.rows.QueueRow;
-import dev.tiller.queue.runtime.RowCodec;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static dev.tiller.queue.TestCluster.createMessage;
@@ -18,6 +16,8 @@ import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.InMemoryRowStore;
@@ -229,7 +229,8 @@ class TimerTest {
     InMemoryRowStore store = cluster.getShard(DISPATCH).store;
     store.pauseScans(key -> key.table() == Tables.TIMER);
     cluster.loop.advanceMs(19_000);
-    commitTimers("k", setTimer("k", "a", 3000), setTimer("k", "b", 500), setTimer("k", "c", 10_000));
+    commitTimers(
+        "k", setTimer("k", "a", 3000), setTimer("k", "b", 500), setTimer("k", "c", 10_000));
     cluster.loop.advanceMs(20_000);
 
     assertThat(store.resumeReads()).isPositive();
@@ -365,9 +366,7 @@ class TimerTest {
     assertThat(countDelayed()).isZero();
     for (int table :
         List.of(Tables.TIMER, Tables.DELAYED_MESSAGE, Tables.DELAY_INDEX, Tables.MESSAGE)) {
-      assertThat(countRows(table))
-          .as("rows of table %d", table)
-          .isZero();
+      assertThat(countRows(table)).as("rows of table %d", table).isZero();
     }
   }
 }

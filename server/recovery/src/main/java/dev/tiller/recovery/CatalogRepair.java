@@ -116,7 +116,11 @@ final class CatalogRepair {
     KeyRange range = new KeyRange(routeKey, Math.min(queueEnd, shard.range.end()));
     return RowCodec.parseRow(QueueRow.parser(), queueRow.value()).getStoredTotal() > 0
         || IntStream.of(
-                Tables.KEY, Tables.STATE, Tables.DELAYED_MESSAGE, Tables.TIMER, IdempotencyTables.RECORDS.id())
+                Tables.KEY,
+                Tables.STATE,
+                Tables.DELAYED_MESSAGE,
+                Tables.TIMER,
+                IdempotencyTables.RECORDS.id())
             .anyMatch(table -> !Iterables.isEmpty(rows.scanTable(table, range)));
   }
 

@@ -1,16 +1,16 @@
 package dev.tiller.recovery;
 
-import dev.tiller.queue.rows.TimerRow;
-import dev.tiller.queue.ordering.TimerRows;
-import dev.tiller.queue.enqueue.UnindexedTimers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.enqueue.UnindexedTimers;
 import dev.tiller.queue.idempotency.IdempotencyTables;
+import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.rows.DelayIndexBuild;
 import dev.tiller.queue.rows.IdempotencyQueueRow;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;

@@ -1,7 +1,5 @@
 package dev.tiller.recovery;
 
-import dev.tiller.queue.rows.TimerRow;
-import dev.tiller.queue.enqueue.UnindexedTimers;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.ClusterMetadata;
@@ -10,10 +8,12 @@ import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.enqueue.DelayedRows;
+import dev.tiller.queue.enqueue.UnindexedTimers;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.TailRow;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.TailPartitionRow;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
@@ -67,7 +67,8 @@ public final class RowExporter {
     }
   }
 
-  private void exportDelayedMessage(Row row, OutgoingMessage message, long dueMs) throws IOException {
+  private void exportDelayedMessage(Row row, OutgoingMessage message, long dueMs)
+      throws IOException {
     long delayMs = Math.max(0, dueMs - System.currentTimeMillis());
     sink.writeMessage(
         getQueueName(row), message.getKey(), message.getHeadersList(), message.getBody(), delayMs);

@@ -1,11 +1,10 @@
 package dev.tiller.sqs;
 
-import java.util.function.Consumer;
-import dev.tiller.protocol.wire.QueueDescriptor;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.IdempotentMessage;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.SqsSettings;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One {@code SendMessage} or {@code SendMessageBatch}, as idempotent sends. */
 final class SendActions {
@@ -75,9 +75,7 @@ final class SendActions {
     sizeBytes += entry.getSizeBytes();
     String groupId = fields.findText("MessageGroupId");
     PendingEntry pending = new PendingEntry(entry, new CompletableFuture<>());
-    groups
-        .computeIfAbsent(groupId == null ? "" : groupId, key -> new ArrayList<>())
-        .add(pending);
+    groups.computeIfAbsent(groupId == null ? "" : groupId, key -> new ArrayList<>()).add(pending);
     return pending.result();
   }
 

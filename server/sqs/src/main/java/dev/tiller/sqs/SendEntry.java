@@ -1,6 +1,5 @@
 package dev.tiller.sqs;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,6 +16,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,8 @@ final class SendEntry {
    * @param invocationKey the result of {@link #hashInvocation} for the entries of its group
    * @param entryIndex the entry's index among those
    */
-  IdempotentMessage applySettings(SqsSettings settings, Instant date, String invocationKey, int entryIndex) {
+  IdempotentMessage applySettings(
+      SqsSettings settings, Instant date, String invocationKey, int entryIndex) {
     int maxBytes = QueueAttributes.getMaxMessageBytes(settings);
     if (sizeBytes > maxBytes) {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
@@ -106,7 +107,12 @@ final class SendEntry {
             Duration.ofSeconds(delayS == null || isFifo ? settings.getDelayS() : delayS));
     return deduplicationKey == null
         ? new IdempotentMessage(
-            delayed, invocationKey, date, Namespace.SQS_BATCH_INVOCATION, INVOCATION_WINDOW, entryIndex)
+            delayed,
+            invocationKey,
+            date,
+            Namespace.SQS_BATCH_INVOCATION,
+            INVOCATION_WINDOW,
+            entryIndex)
         : new IdempotentMessage(
             delayed, deduplicationKey, date, Namespace.SQS_DEDUPLICATION, DEDUPLICATION_WINDOW, 0);
   }

@@ -1,7 +1,5 @@
 package dev.tiller.client.internal.producer;
 
-import java.util.ArrayList;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.IdempotentReceipt;
@@ -20,7 +18,9 @@ import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.Idempotency;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -82,10 +82,7 @@ public final class IdempotentSender {
             staged.add(stageMessage(message));
           }
           return startCall(
-              StagedMessage.getCatalogName(first.message()),
-              staged,
-              Function.identity(),
-              () -> {});
+              StagedMessage.getCatalogName(first.message()), staged, Function.identity(), () -> {});
         });
   }
 

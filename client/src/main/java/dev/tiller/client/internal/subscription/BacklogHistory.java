@@ -1,14 +1,14 @@
 package dev.tiller.client.internal.subscription;
 
-import dev.tiller.protocol.wire.Ticket;
-import org.jspecify.annotations.Nullable;
 import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.wire.Ticket;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Since when each shard's backlog has waited, according to its last report to a receive. A receive
@@ -54,7 +54,9 @@ public final class BacklogHistory {
   /** Returns a ticket that has just arrived for an earlier receive, or null. */
   @Nullable Ticket findRecentTicket(int shardId, long nowMs) {
     RecentTicket recent = ticketsByShardId.get(shardId);
-    return recent != null && nowMs - recent.arrivalMs() < MAX_TICKET_AGE_MS ? recent.ticket() : null;
+    return recent != null && nowMs - recent.arrivalMs() < MAX_TICKET_AGE_MS
+        ? recent.ticket()
+        : null;
   }
 
   /** Returns 0 if no round trip is known. */

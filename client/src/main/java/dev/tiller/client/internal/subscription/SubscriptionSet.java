@@ -418,7 +418,10 @@ public final class SubscriptionSet {
     // After a cancellation, only a revocation that a shard has refused verifies names.
     if ((!cancelled || verify) && resolvingNames.add(name)) {
       QueueDirectory queues = context.getQueues();
-      QueueDirectory.Lookup lookup = verify ? queues.verifyName(name) : polling ? queues.resolveRecentName(name) : queues.refreshName(name);
+      QueueDirectory.Lookup lookup =
+          verify
+              ? queues.verifyName(name)
+              : polling ? queues.resolveRecentName(name) : queues.refreshName(name);
       lookup.whenFinished(finished -> onQueueResolved(name, finished));
     }
   }

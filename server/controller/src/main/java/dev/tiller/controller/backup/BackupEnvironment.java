@@ -21,8 +21,11 @@ public record BackupEnvironment(
     CutSource cuts,
     ReplicaStaging staging,
     RowRewriter.Factory rewriters) {
-  /** The shards that a broker loads at once. The executor needs one more thread for manifests. */
-  public static final int CONCURRENT_TASK_COUNT = 4;
+  /**
+   * The shards that a broker loads at once, so that some compute while others wait for a download
+   * or a sync. The executor needs one more thread for manifests.
+   */
+  public static final int CONCURRENT_TASK_COUNT = 8;
 
   /** Work that must not run on an event loop. */
   public interface BlockingTask<T> {

@@ -136,8 +136,7 @@ final class DeliveryRateLimiter {
       awaitSlot(permits, 0, permits.pausedUntilMs - nowMs);
       return;
     }
-    long waitingCount =
-        queue.getDepth() - queue.getDelayedDepth() - queue.leaseCount;
+    long waitingCount = queue.getDepth() - queue.getDelayedDepth() - queue.leaseCount;
     int count =
         (int)
             Math.max(

@@ -135,7 +135,8 @@ public final class DelayedMessages {
             scanFirstDueMs(
                 DelayedRows.getMessageBound(routeKey, key, 0),
                 DelayedRows.getMessageBound(routeKey, key, Long.MAX_VALUE),
-                dueMs -> callback.accept(LongStream.concat(timerDueMs.stream(), dueMs.stream()).min())));
+                dueMs ->
+                    callback.accept(LongStream.concat(timerDueMs.stream(), dueMs.stream()).min())));
   }
 
   /** Sets the listener that receives the route key of each new delayed message. */
@@ -224,7 +225,8 @@ public final class DelayedMessages {
             .setDueMs(computeDueMs(timer.delayMs()))
             .setNumber(metadata.allocateNumber())
             .setContentBytes(timer.content().bytes().getLength());
-    TransferRecord.Builder record = assignMessageId(RecordView.mergeExtras(timer, extras), row.getNumber());
+    TransferRecord.Builder record =
+        assignMessageId(RecordView.mergeExtras(timer, extras), row.getNumber());
     if (unindexedTimers.tryAddTimer(entry.queue, row, record)) {
       insertListener.accept(entry.routeKey);
     } else {

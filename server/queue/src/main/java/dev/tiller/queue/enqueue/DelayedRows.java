@@ -12,7 +12,6 @@ import dev.tiller.queue.rows.DelayIndexRow;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.RowCodec;
-import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
@@ -88,8 +87,7 @@ public final class DelayedRows {
         record.toBuilder().setMessage(message.toBuilder().clearDelayMs().clearBody()).build();
     Row row =
         new Row(
-            createMessageKey(
-                message.getRouteKey(), message.getKey(), dueMs, number),
+            createMessageKey(message.getRouteKey(), message.getKey(), dueMs, number),
             RowCodec.encodeRow(header, message.getBody()));
     store.insert(row.key(), row.value());
     QueueRow.Builder counts = queues.editCounts(queue);

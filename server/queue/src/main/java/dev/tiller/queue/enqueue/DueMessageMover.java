@@ -32,7 +32,12 @@ final class DueMessageMover implements DelayTimers.DueHandler {
   /** The message rows that running steps have read. Beyond one page, a step takes one message. */
   private long movingBytes;
 
-  DueMessageMover(ShardRuntime runtime, QueueTable queues, DelayedRows rows, UnindexedTimers unindexedTimers, MessageWriter writer) {
+  DueMessageMover(
+      ShardRuntime runtime,
+      QueueTable queues,
+      DelayedRows rows,
+      UnindexedTimers unindexedTimers,
+      MessageWriter writer) {
     this.unindexedTimers = unindexedTimers;
     this.runtime = runtime;
     this.queues = queues;
@@ -99,7 +104,9 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       } else {
         rows.deleteIndexRow(queue, row.key());
       }
-    } while (rowCount < page.rows().size() && movingBytes < runtime.sizes.pageBytes() && precedesUnindexedTimers(queue, page.rows().get(rowCount)));
+    } while (rowCount < page.rows().size()
+        && movingBytes < runtime.sizes.pageBytes()
+        && precedesUnindexedTimers(queue, page.rows().get(rowCount)));
     long pageBytes = movingBytes - initialBytes;
     RowKey nextKey =
         rowCount < page.rows().size() ? page.rows().get(rowCount).key() : page.nextKey();

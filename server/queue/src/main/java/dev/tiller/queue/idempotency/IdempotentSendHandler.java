@@ -325,7 +325,8 @@ public final class IdempotentSendHandler {
     }
   }
 
-  private static IdempotentResult.Builder describeMessage(IdempotencyRecordRow record, Idempotency idempotency) {
+  private static IdempotentResult.Builder describeMessage(
+      IdempotencyRecordRow record, Idempotency idempotency) {
     return IdempotentResult.newBuilder()
         .setShardId(record.getShardId())
         .setNumber(record.getNumber() + idempotency.getEntryIndex());

@@ -1,24 +1,24 @@
 package dev.tiller.queue.ordering;
 
-import dev.tiller.queue.runtime.StateCache;
-import dev.tiller.shard.RowLookup;
-import dev.tiller.transport.buffer.SharedBuffer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.AbsentRowDetector;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.StateCache;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

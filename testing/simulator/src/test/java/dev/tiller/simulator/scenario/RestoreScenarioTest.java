@@ -428,7 +428,8 @@ class RestoreScenarioTest {
       Delivery delivery = receiveMessage(pipeline);
       messageIds.add(delivery.messageId());
       pipeline.awaitResult(
-          getRequests(pipeline).commit(delivery.lease(), 1, StateChange.KEEP, List.of(), List.of()));
+          getRequests(pipeline)
+              .commit(delivery.lease(), 1, StateChange.KEEP, List.of(), List.of()));
     }
     return messageIds;
   }

@@ -7,6 +7,7 @@ import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.localcluster.ChildProcess;
 import dev.tiller.localcluster.Directories;
 import dev.tiller.localcluster.LocalCluster;
+import dev.tiller.localcluster.Waiting;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;
@@ -14,11 +15,14 @@ import dev.tiller.verifier.scenario.scale.BrokerProbe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * Restores one broker from a backup in the page cache, and compares that with a direct write by
- * {@code dd} just before. The time to start an empty broker is subtracted.
+ * {@code dd} just before. The time counts from the request to a broker that has finished its start,
+ * until it is ready. That of a {@code cluster init} is subtracted.
  */
 public final class RestoreScenario implements Scenario {
   private static final int ROUND_COUNT = 3;
@@ -68,6 +72,7 @@ public final class RestoreScenario implements Scenario {
                     .createClusterBuilder(1, broker -> {})
                     .restoreFrom(RestoreOptions.of(location), progress -> {}),
                 cluster -> verifyCount(cluster, queue, expectedCount));
+        report.addFigure("restore.round_" + (round + 1) + ".init_s", emptySeconds);
         rates.addRound(
             sizeBytes / 1e6 / diskSeconds, sizeBytes / 1e6 / (totalSeconds - emptySeconds));
       }
@@ -95,9 +100,17 @@ public final class RestoreScenario implements Scenario {
 
   private static double measureStart(LocalCluster.Builder builder, Consumer<LocalCluster> verifier)
       throws IOException {
-    long startNs = System.nanoTime();
+    AtomicLong startNs = new AtomicLong();
+    builder.beforeForming(
+        cluster -> {
+          Waiting.requireWithin(
+              "the broker's warm-up",
+              Duration.ofMinutes(2),
+              () -> cluster.getBroker(0).readLogTail().contains("Warmed up"));
+          startNs.set(System.nanoTime());
+        });
     try (LocalCluster cluster = builder.start()) {
-      double seconds = (System.nanoTime() - startNs) / 1e9;
+      double seconds = (System.nanoTime() - startNs.get()) / 1e9;
       verifier.accept(cluster);
       return seconds;
     }
