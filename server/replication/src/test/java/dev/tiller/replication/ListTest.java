@@ -102,6 +102,20 @@ class ListTest {
   }
 
   @Test
+  void checkpointOfAnotherListKeepsTheCachedChunks() {
+    storeBacklog();
+    cluster.await(readRow(ROWS.get(0)));
+    insertRows(List.of(new Row(RowKey.ofListRow(TABLE, 1, 0), ROWS.get(0).value())));
+    cluster.awaitCheckpoints();
+    AtomicInteger scannedCount = new AtomicInteger();
+    leader.disk.store().onRowScanned = scannedCount::incrementAndGet;
+
+    assertThat(cluster.await(readRow(ROWS.get(1)))).isEqualTo(ROWS.get(1).value());
+
+    assertThat(scannedCount).hasValue(0);
+  }
+
+  @Test
   void trimHidesStoredRowsAtOnceAndAnEmptyListRestartsAnywhere() {
     storeBacklog();
     leader.checkpointThread.pause();

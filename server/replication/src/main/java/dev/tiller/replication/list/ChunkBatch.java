@@ -1,5 +1,7 @@
 package dev.tiller.replication.list;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
@@ -28,6 +30,7 @@ final class ChunkBatch {
   private final CheckpointReader store;
   private final SegmentReferences segments;
   private final CheckpointBatch output;
+  private final Set<ByteString> changedPrefixes = new HashSet<>();
 
   /** The rows that were put last, which may be followed by more of their list. */
   private @Nullable ListBuffer openList;
@@ -77,7 +80,13 @@ final class ChunkBatch {
     }
   }
 
+  /** Returns the lists that the batch changes, apart from those of range deletions. */
+  Set<ByteString> getChangedPrefixes() {
+    return changedPrefixes;
+  }
+
   private void putChunk(ByteString prefix, ListChunk chunk) {
+    changedPrefixes.add(prefix);
     List<PayloadRange> ranges = new ArrayList<>();
     for (ListRow row : chunk.listRows()) {
       if (row.reference() != null) {
@@ -91,6 +100,7 @@ final class ChunkBatch {
 
   private void trimList(ByteString lastKey) {
     ByteString prefix = ListKeys.getPrefix(lastKey);
+    changedPrefixes.add(prefix);
     ByteString endKey =
         ListKeys.createKey(prefix, LongMath.saturatedAdd(ListKeys.getPosition(lastKey), 1));
     ScanResult summaries =

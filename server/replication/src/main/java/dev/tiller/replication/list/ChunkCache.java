@@ -1,5 +1,6 @@
 package dev.tiller.replication.list;
 
+import java.util.Set;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -10,7 +11,7 @@ import java.util.List;
 
 /**
  * The next chunks of recently read lists. A list is read in short consecutive pages, and a seek in
- * the store costs more than such a page. It must be replaced after each write. Thread-safe.
+ * the store costs more than such a page. Each write must be followed by {@link #invalidateLists} or by a new cache. Thread-safe.
  */
 final class ChunkCache {
   private static final long MAX_BYTES = 16 << 20;
@@ -20,7 +21,16 @@ final class ChunkCache {
   /** About the heap memory of an entry or a chunk, without values. */
   private static final int OVERHEAD_BYTES = 200;
 
-  private record Entry(ByteString startKey, ScanResult page) {
+  /** Not a record, because {@link #scan} replaces an entry by its identity. */
+  private static final class Entry {
+    final ByteString startKey;
+    final ScanResult page;
+
+    Entry(ByteString startKey, ScanResult page) {
+      this.startKey = startKey;
+      this.page = page;
+    }
+
     int getSizeBytes() {
       return OVERHEAD_BYTES
           + page.rows().stream().mapToInt(chunk -> OVERHEAD_BYTES + chunk.value().size()).sum();
@@ -46,18 +56,25 @@ final class ChunkCache {
     }
     ByteString prefix = ListKeys.getPrefix(startKey);
     Entry entry = entriesByPrefix.getIfPresent(prefix);
-    if (entry != null && ListKeys.ORDER.compare(entry.startKey(), startKey) <= 0) {
+    if (entry != null && ListKeys.ORDER.compare(entry.startKey, startKey) <= 0) {
       List<KeyValue> chunks =
-          entry.page().rows().stream()
+          entry.page.rows().stream()
               .dropWhile(chunk -> ListKeys.ORDER.compare(chunk.key(), startKey) < 0)
               .toList();
-      if (!chunks.isEmpty() || !entry.page().limitReached()) {
-        return new ScanResult(chunks, entry.page().limitReached());
+      if (!chunks.isEmpty() || !entry.page.limitReached()) {
+        return new ScanResult(chunks, entry.page.limitReached());
       }
     }
+    // It answers no scan. An invalidation removes it, so a page from before a write is not kept.
+    Entry placeholder = new Entry(startKey, new ScanResult(List.of(), true));
+    entriesByPrefix.put(prefix, placeholder);
     ScanResult page =
         store.scan(startKey, endKey, READ_AHEAD_CHUNK_COUNT, READ_AHEAD_BYTES, onProgress);
-    entriesByPrefix.put(prefix, new Entry(startKey, page));
+    entriesByPrefix.asMap().replace(prefix, placeholder, new Entry(startKey, page));
     return page;
+  }
+
+  void invalidateLists(Set<ByteString> prefixes) {
+    entriesByPrefix.invalidateAll(prefixes);
   }
 }

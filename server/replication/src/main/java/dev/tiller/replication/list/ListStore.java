@@ -122,7 +122,7 @@ public final class ListStore implements CheckpointStore {
     }
     if (!batch.isEmpty()) {
       store.write(batch);
-      clearCache();
+      cache.invalidateLists(chunkBatch.getChangedPrefixes());
     }
     return copiedBytes;
   }
@@ -140,8 +140,10 @@ public final class ListStore implements CheckpointStore {
     if (!stored.isEmpty()) {
       store.write(stored);
     }
-    if (!listOperations.isEmpty()) {
+    if (listOperations.stream().anyMatch(CheckpointBatch.DeleteRange.class::isInstance)) {
       clearCache();
+    } else {
+      cache.invalidateLists(chunkBatch.getChangedPrefixes());
     }
   }
 
