@@ -85,6 +85,22 @@ class ListTest {
   }
 
   @Test
+  void slowSweepDoesNotPostponeTheNext() {
+    storeBacklog();
+    follower.readThread.pause();
+    overwriteReleasedSegments();
+    cluster.advanceMs(60_000);
+    follower.readThread.resume();
+    cluster.advanceMs(1000);
+    assertThat(follower.getMetric("wal.archived.bytes")).isPositive();
+
+    trimList(ROWS.get(ROWS.size() - 1));
+    overwriteReleasedSegments();
+
+    assertThat(follower.getMetric("wal.archived.bytes")).isZero();
+  }
+
+  @Test
   void pagesOfOneListShareSeeksAndSeeLaterCheckpoints() {
     insertRows(ROWS.subList(0, 50));
     cluster.awaitCheckpoints();

@@ -1,7 +1,5 @@
 package dev.tiller.replication.list;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
@@ -12,7 +10,9 @@ import dev.tiller.storage.checkpoint.ScanResult;
 import dev.tiller.storage.wal.PayloadRange;
 import dev.tiller.storage.wal.SegmentReferences;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

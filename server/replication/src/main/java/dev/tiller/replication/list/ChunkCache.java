@@ -1,6 +1,5 @@
 package dev.tiller.replication.list;
 
-import java.util.Set;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -8,10 +7,12 @@ import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The next chunks of recently read lists. A list is read in short consecutive pages, and a seek in
- * the store costs more than such a page. Each write must be followed by {@link #invalidateLists} or by a new cache. Thread-safe.
+ * the store costs more than such a page. Each write must be followed by {@link #invalidateLists} or
+ * by a new cache. Thread-safe.
  */
 final class ChunkCache {
   private static final long MAX_BYTES = 16 << 20;

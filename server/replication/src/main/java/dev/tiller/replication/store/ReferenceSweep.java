@@ -27,7 +27,7 @@ final class ReferenceSweep {
   private static final int MAX_COPY_BYTES_PER_PAGE = 4 << 20;
 
   /** {@code usages} has the segments that are still referenced, or none after damage. */
-  record Result(List<Usage> usages, long copiedBytes) {}
+  record Result(List<Usage> usages, long summaryCount, long copiedBytes) {}
 
   private final OpenStorage storage;
   private final RepairableStore store;
@@ -36,6 +36,7 @@ final class ReferenceSweep {
   private final Set<Long> sparsePositions;
   private final Consumer<Result> callback;
   private @Nullable ChunkSummary lastSummary;
+  private long summaryCount;
   private long copiedBytes;
 
   /** Must run on the checkpoint writer, so that the store shows every registered reference. */
@@ -63,7 +64,7 @@ final class ReferenceSweep {
     } catch (CorruptionException damage) {
       LOG.error("No WAL segment is freed until the checkpoint store is repaired", damage);
     }
-    callback.accept(new Result(List.of(), copiedBytes));
+    callback.accept(new Result(List.of(), summaryCount, copiedBytes));
   }
 
   private void readPage() {
@@ -78,6 +79,7 @@ final class ReferenceSweep {
     for (int index = 0; index < summaries.size() && pageBytes < MAX_COPY_BYTES_PER_PAGE; index++) {
       ChunkSummary summary = summaries.get(index);
       lastSummary = summary;
+      summaryCount++;
       if (Collections.disjoint(sparsePositions, summary.bytesBySegment().keySet())) {
         summary.bytesBySegment().forEach(marks::markSegment);
         continue;
@@ -110,6 +112,9 @@ final class ReferenceSweep {
   private void finishPass() {
     storage
         .getWriter()
-        .flushStore(() -> callback.accept(new Result(marks.dropUnmarkedSegments(), copiedBytes)));
+        .flushStore(
+            () ->
+                callback.accept(
+                    new Result(marks.dropUnmarkedSegments(), summaryCount, copiedBytes)));
   }
 }

@@ -13,8 +13,11 @@ import java.util.Set;
  * survivors to copy. Owned by one loop.
  */
 public final class SegmentCollector {
-  /** Sweeps that only look take at most one part in this many of the time. */
-  private static final int IDLE_TIME_FACTOR = 10;
+  /**
+   * Limits sweeps to about a tenth of a core. Their duration would also count the wait for a flush,
+   * and so free segments latest when the disk is busiest.
+   */
+  private static final int MAX_SUMMARIES_PER_MS = 50;
 
   /** Spare segments for the variation between sweeps, so that few are zero-filled anew. */
   private static final long MAX_EXTRA_SPARE_BYTES = 2L << 30;
@@ -89,7 +92,7 @@ public final class SegmentCollector {
                 new ReferenceSweep(
                         storage,
                         copied,
-                        result -> eventLoop.execute(() -> onSwept(result, endPosition, startMs)))
+                        result -> eventLoop.execute(() -> onSwept(result, endPosition)))
                     .continuePass());
   }
 
@@ -97,7 +100,7 @@ public final class SegmentCollector {
     return Math.max(checkpointPosition, wal.getReleasedPosition());
   }
 
-  private void onSwept(ReferenceSweep.Result result, long endPosition, long startMs) {
+  private void onSwept(ReferenceSweep.Result result, long endPosition) {
     isRunning = false;
     copiedBytes.increment((double) result.copiedBytes());
     if (!sparseSegments.isEmpty()) {
@@ -106,8 +109,7 @@ public final class SegmentCollector {
       isRequested = true;
       return;
     }
-    long nowMs = eventLoop.getMonotonicMs();
-    earliestSweepMs = nowMs + IDLE_TIME_FACTOR * (nowMs - startMs);
+    earliestSweepMs = eventLoop.getMonotonicMs() + result.summaryCount() / MAX_SUMMARIES_PER_MS;
     List<Usage> usages =
         result.usages().stream()
             .filter(usage -> usage.segment().getEndPosition() <= endPosition)

@@ -81,6 +81,8 @@ public final class SteadyDrainScenario implements Scenario {
               .summaryStatistics();
       report.addFigure("drain.duration_s", result.backlogDrainS());
       if (cache == Cache.COLD) {
+        report.addFigure(
+            "drain.read_bytes_per_commit", result.lastStep().diskBytesByCause().kernelRead());
         report.expectAtLeast("drain.mean_commits_per_s", commits.getAverage(), 160_000);
         report.expectAtMost("drain.live_send_p99_ms", result.lastStep().sendLatencyMs().p99(), 100);
       } else {
