@@ -12,6 +12,9 @@ import java.util.function.LongFunction;
  * pipelined up to a byte limit; otherwise heartbeats probe for it.
  */
 final class Replicator {
+  /** The congestion window grows by one byte for this many flushed bytes. */
+  private static final int FLUSHED_BYTES_PER_WINDOW_BYTE = 4;
+
   private record InflightRequest(long lastIndex, long sizeBytes) {}
 
   private final LocalReplica local;
@@ -27,6 +30,12 @@ final class Replicator {
   /** Whether committed entries were still unsent when the follower last flushed a request. */
   private boolean isCatchingUp;
 
+  /**
+   * Halves when a request is lost, and grows with each flushed one. All groups share one link, and
+   * without this limit their repeated windows would keep overflowing its queue.
+   */
+  private long congestionWindowBytes;
+
   private ReadState readState = ReadState.IDLE;
 
   Replicator(LocalReplica local, int followerId) {
@@ -35,6 +44,7 @@ final class Replicator {
     progress = new FollowerProgress(followerId, local.getSettings().electionTicks());
     readSizer = new LogReadSizer(log::getAppendedBytes, local.getSettings().maxAppendBytes());
     nextIndex = log.getLastIndex() + 1;
+    congestionWindowBytes = local.getSettings().getCatchUpWindowBytes();
   }
 
   FollowerProgress getProgress() {
@@ -96,7 +106,9 @@ final class Replicator {
 
   private long getWindowBytes() {
     RaftSettings settings = local.getSettings();
-    return isCatchingUp ? settings.getCatchUpWindowBytes() : settings.maxInflightBytes();
+    return Math.min(
+        congestionWindowBytes,
+        isCatchingUp ? settings.getCatchUpWindowBytes() : settings.maxInflightBytes());
   }
 
   /** Sends one request with entries from {@code nextIndex} up to at most {@code lastIndex}. */
@@ -119,7 +131,9 @@ final class Replicator {
     progress.recordAcknowledgement(response);
     while (!inflightRequests.isEmpty()
         && inflightRequests.element().lastIndex() <= progress.getMatchIndex()) {
-      inflightBytes -= inflightRequests.remove().sizeBytes();
+      long sizeBytes = inflightRequests.remove().sizeBytes();
+      inflightBytes -= sizeBytes;
+      congestionWindowBytes += sizeBytes / FLUSHED_BYTES_PER_WINDOW_BYTE;
       isCatchingUp = nextIndex <= log.getCommitIndex();
     }
     if (!isPipelining || response.acceptedIndex() >= nextIndex) {
@@ -140,6 +154,10 @@ final class Replicator {
         local.sendSnapshot(progress.getId());
       }
     } else if (probeIndex < getSentIndex()) {
+      if (isPipelining && progress.getAcceptedIndex() > 0) {
+        congestionWindowBytes =
+            Math.max(local.getSettings().maxAppendBytes(), Math.min(inflightBytes, getWindowBytes()) / 2);
+      }
       // The rejections of the other pipelined requests yield the same index and send nothing.
       startProbing(probeIndex);
       sendHeartbeat();

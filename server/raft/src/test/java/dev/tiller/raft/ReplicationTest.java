@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
@@ -77,6 +79,31 @@ class ReplicationTest {
     assertThat(cluster.getReplica(3).getAppliedPayloads()).hasSize(ENTRY_COUNT);
     assertThat(cluster.eventCounts).containsKey("WAL read").doesNotContainKey("snapshot");
     assertThat(leader.node.getCachedBytes()).isZero();
+  }
+
+  /** The link's queue takes 2,000 bytes of entries in 50 ms, and drops the rest. */
+  @Test
+  void catchUpOverAnOverflowingLinkRepeatsFewEntries() {
+    int entryCount = 400;
+    cluster.partitionNetwork(3);
+    for (int index = 0; index < entryCount; index++) {
+      leader.proposeEntry(PAYLOAD);
+    }
+    cluster.advanceTime(CONVERGENCE_MS);
+    cluster.networkDelayMs = () -> 25;
+    Map<Long, Integer> bytesByInterval = new HashMap<>();
+    cluster.dropFilter =
+        envelope ->
+            envelope.hasEntries()
+                && envelope.message().body() instanceof RaftMessage.AppendRequest request
+                && bytesByInterval.merge(
+                        cluster.getNowMs() / 50, request.getSizeBytes(), Integer::sum)
+                    > 2000;
+
+    cluster.waitUntil(() -> cluster.getNode(3).getLastIndex() == leader.node.getLastIndex());
+
+    int sentBytes = bytesByInterval.values().stream().mapToInt(Integer::intValue).sum();
+    assertThat(sentBytes).isLessThan(3 * entryCount * PAYLOAD.length());
   }
 
   @Test
