@@ -46,9 +46,11 @@ class OutageFloodTest {
   private static final Duration FLOOD_DURATION =
       Duration.ofSeconds(Long.getLong("flood.seconds", 10));
 
+  private static final String CALL_CLASS = "dev.tiller.broker.request.ConnectionCall";
+  private static final String WATCH_CLASS = "dev.tiller.broker.request.LeaderChangeWatchers$Watch";
   private static final List<String> REQUEST_CLASSES =
       List.of(
-          "dev.tiller.broker.request.ConnectionCall",
+CALL_CLASS,
           "dev.tiller.gateway.http.RequestMemory",
           "dev.tiller.client.internal.StagedMessage");
 
@@ -208,18 +210,24 @@ class OutageFloodTest {
             () -> assertFewRequests(ChildProcess.runUtility(jcmd, pid, "GC.class_histogram")));
   }
 
-  /** An idle broker has only the calls of heartbeats and transfers, and each caller's one watch. */
+  /** Beside each caller's one watch, an idle broker has only the calls of heartbeats and transfers. */
   private static void assertFewRequests(String histogram) {
     assertThat(histogram).contains("dev.tiller.broker.Broker");
+    for (String className : REQUEST_CLASSES) {
+      long watchCount = className.equals(CALL_CLASS) ? countInstances(histogram, WATCH_CLASS) : 0;
+      assertThat(countInstances(histogram, className) - watchCount).as(className).isLessThan(8);
+    }
+    assertThat(countInstances(histogram, WATCH_CLASS)).as(WATCH_CLASS).isLessThan(16);
+  }
 
+  private static long countInstances(String histogram, String className) {
     // The columns are rank, instance count, size and class.
-    histogram
+    return histogram
         .lines()
         .map(line -> List.of(line.strip().split(" +")))
-        .filter(columns -> columns.size() > 3 && REQUEST_CLASSES.contains(columns.get(3)))
-        .forEach(
-            columns ->
-                assertThat(Long.parseLong(columns.get(1))).as(columns.get(3)).isLessThan(16));
+        .filter(columns -> columns.size() > 3 && columns.get(3).equals(className))
+        .mapToLong(columns -> Long.parseLong(columns.get(1)))
+        .sum();
   }
 
   private static void awaitZero(LocalBroker broker, String metricName) {
