@@ -33,7 +33,7 @@ public final class FaultInjector {
   private static final int LONG_FAULT_EXTENSION_MS = 6000;
 
   /** A replication link that began to connect during a fault makes its next attempt after this. */
-  private static final int RECONNECT_INTERVAL_MS = 4000;
+  private static final int RECONNECT_INTERVAL_MS = 500;
 
   /** How long after the last fault every shard must serve. */
   private static final int RECOVERY_TIMEOUT_MS = 20_000;

@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
 
 /**
  * Fails the seed if a shard has no working leader for {@link #MAX_STALL_MS} while a majority of its
- * voters is healthy and connected. A demoted voter does not count.
+ * voters is healthy and connected. A demoted voter does not count, but must be promoted within that time once all voters are
+ * healthy and connected.
  */
 final class StallMonitor {
   /** Covers the longest election timeout, after a leader has taken 1 s to step down. */
@@ -32,7 +33,7 @@ final class StallMonitor {
   private final Map<SimulatedBroker, Long> impairedUntilMs = new HashMap<>();
   private final List<Replica> polledReplicas = new ArrayList<>();
   private final Map<Integer, Long> maxAppliedIndexes = new HashMap<>();
-  private Map<Integer, Long> stallStartTimesMs = Map.of();
+  private Map<String, Long> startTimesMsByProblem = Map.of();
   private long pollCount;
   private boolean isStopped;
 
@@ -83,7 +84,7 @@ final class StallMonitor {
   }
 
   private void checkShards() {
-    Map<Integer, Long> startTimesMs = new TreeMap<>();
+    Map<String, Long> startTimesMs = new TreeMap<>();
     polledReplicas.stream()
         .collect(Collectors.groupingBy(replica -> replica.status().shardId()))
         .forEach(
@@ -91,34 +92,66 @@ final class StallMonitor {
               if (!recordProgress(shardId, replicas)
                   && !hasWorkingLeader(replicas)
                   && hasHealthyMajority(replicas)) {
-                long startMs = stallStartTimesMs.getOrDefault(shardId, scheduler.getNowMs());
-                startTimesMs.put(shardId, startMs);
-
-                if (scheduler.getNowMs() - startMs > MAX_STALL_MS) {
-                  scheduler.reportViolation(
-                      "shard %d has had a healthy majority but no working leader since %d ms: %s"
-                          .formatted(shardId, startMs, replicas));
-                }
+                checkDuration("a healthy majority but no working leader", replicas, startTimesMs);
+              }
+              if (hasNeedlessDemotion(replicas)) {
+                checkDuration("a healthy voter that is demoted", replicas, startTimesMs);
               }
             });
-    stallStartTimesMs = startTimesMs;
+    startTimesMsByProblem = startTimesMs;
   }
 
-  /** Returns whether the shard has committed since the last poll, as over a relayed link. */
+  private void checkDuration(
+      String condition, List<Replica> replicas, Map<String, Long> startTimesMs) {
+    String problem = "shard %d has had %s".formatted(replicas.get(0).status().shardId(), condition);
+    long startMs = startTimesMsByProblem.getOrDefault(problem, scheduler.getNowMs());
+    startTimesMs.put(problem, startMs);
+    if (scheduler.getNowMs() - startMs > MAX_STALL_MS) {
+      scheduler.reportViolation("%s since %d ms: %s".formatted(problem, startMs, replicas));
+    }
+  }
+
+  /**
+   * Returns whether a leader has committed since the last poll, as over a relayed link. Applying
+   * entries that were committed earlier is no progress.
+   */
   private boolean recordProgress(int shardId, List<Replica> replicas) {
     long appliedIndex =
         replicas.stream().mapToLong(replica -> replica.status().appliedIndex()).max().orElse(0);
     long previousIndex = maxAppliedIndexes.getOrDefault(shardId, 0L);
     maxAppliedIndexes.put(shardId, Math.max(previousIndex, appliedIndex));
-    return appliedIndex > previousIndex;
+    return replicas.stream()
+        .map(Replica::status)
+        .anyMatch(status -> isCommittingLeader(status) && status.appliedIndex() > previousIndex);
+  }
+
+  private static boolean isCommittingLeader(ReplicaStatus status) {
+    return status.role() == ReplicaStatus.Role.LEADER
+        && status.stall() != ReplicaStatus.Stall.COMMIT;
+  }
+
+  private boolean hasNeedlessDemotion(List<Replica> replicas) {
+    return replicas.stream()
+        .map(Replica::status)
+        .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+        .map(ReplicaStatus::membership)
+        .filter(membership -> membership.demotedVoterId() != 0)
+        .anyMatch(
+            membership -> {
+              List<Replica> voters =
+                  replicas.stream()
+                      .filter(replica -> membership.voterIds().contains(replica.brokerId()))
+                      .filter(this::isHealthy)
+                      .toList();
+              return voters.size() == membership.voterIds().size() && areAllConnected(voters);
+            });
   }
 
   private boolean hasWorkingLeader(List<Replica> replicas) {
     return replicas.stream()
-        .filter(replica -> replica.status().role() == ReplicaStatus.Role.LEADER)
         .anyMatch(
             leader ->
-                leader.status().stall() != ReplicaStatus.Stall.COMMIT
+                isCommittingLeader(leader.status())
                     && isMajority(
                         leader,
                         replicas.stream().filter(other -> areConnected(leader, other)).toList()));
@@ -138,7 +171,11 @@ final class StallMonitor {
 
   private boolean canElectLeader(List<Replica> group) {
     return group.stream().map(replica -> replica.status().membership()).distinct().count() == 1
-        && group.stream()
+        && areAllConnected(group);
+  }
+
+  private boolean areAllConnected(List<Replica> group) {
+    return group.stream()
             .allMatch(first -> group.stream().allMatch(second -> areConnected(first, second)));
   }
 
