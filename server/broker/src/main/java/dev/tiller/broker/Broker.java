@@ -98,7 +98,8 @@ public final class Broker {
                     environment.loops(),
                     environment.network(),
                     new PeerDirectory(),
-                    peerId -> getReplicaHost().onSlowTransfer(peerId)),
+                    peerId -> getReplicaHost().onSlowTransfer(peerId),
+ peerId -> getReplicaHost().onConnectRefused(peerId)),
                 leaderChanges::addChange,
                 records -> SavedMemberships.checkStartAllowed(records, identity.clusterId())));
     agent =

@@ -2,6 +2,7 @@ package dev.tiller.raft;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class DemotionPlanner {
   }
 
   /** Returns the membership to propose, or null. */
-  @Nullable Membership planStep(Replicator[] replicators) {
+  @Nullable Membership planStep(Replicator[] replicators, IntPredicate isAbsent) {
     Membership membership = local.getLog().getMembership();
     if (membership.getVotersCount() != VOTER_COUNT) {
       return null;
@@ -46,14 +47,16 @@ final class DemotionPlanner {
             .toList();
     return membership.hasDemotion()
         ? continueDemotion(membership, followers)
-        : startDemotion(membership, followers);
+        : startDemotion(membership, followers, isAbsent);
   }
 
   private @Nullable Membership startDemotion(
-      Membership membership, List<FollowerProgress> followers) {
+      Membership membership, List<FollowerProgress> followers, IntPredicate isAbsent) {
     for (FollowerProgress follower : followers) {
       if (suspendedTicks == 0
-          && follower.getSilenceTicks() >= local.getSettings().demotionTicks()
+          && follower.getSilenceTicks() >= getMinSilenceTicks()
+          && (follower.getSilenceTicks() >= local.getSettings().demotionTicks()
+              || isAbsent.test(follower.getId()))
           && canCommitWithout(follower.getId(), followers)) {
         return withDemotion(membership, follower.getId(), true);
       }
@@ -79,7 +82,13 @@ final class DemotionPlanner {
   }
 
   private boolean isPresent(FollowerProgress follower) {
-    return follower.wasHeard() && follower.getSilenceTicks() < local.getSettings().demotionTicks();
+    return follower.wasHeard() && follower.getSilenceTicks() < getMinSilenceTicks();
+  }
+
+  /** Leaves time for the pre-vote of a voter that lacks only its link to the leader. */
+  private int getMinSilenceTicks() {
+    RaftSettings settings = local.getSettings();
+    return Math.min(settings.demotionTicks(), 2 * settings.electionTicks());
   }
 
   /** Returns whether the voters other than {@code voterId} are a joint quorum. */

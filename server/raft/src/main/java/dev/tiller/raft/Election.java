@@ -61,6 +61,7 @@ final class Election {
   private int reactiveRoundCount;
   private long reactiveRoundTick;
   private long votedTerm;
+  private long abstentionEndTick;
   private LogPosition latestCandidatePosition = new LogPosition(0, 0);
   private long slowTransferTimeoutTicks = SLOW_TRANSFER_TIMEOUT_TICKS;
   private long slowTransferExpiryTick;
@@ -141,6 +142,11 @@ final class Election {
 
   void expireTimerAtNextTick() {
     timerStartTick = currentTick - timeoutTicks;
+  }
+
+  /** Starts no campaign until every other voter has had time for one. */
+  void suspendCampaigns() {
+    abstentionEndTick = currentTick + (long) ROUND_TIMEOUT_COUNT * electionTicks;
   }
 
   /** Lets no pre-vote request of {@code requesterId} cancel a campaign in this term. */
@@ -380,6 +386,7 @@ final class Election {
 
   private boolean canCampaign() {
     return log.getMembership().getVotersCount() > 0
+        && currentTick >= abstentionEndTick
         && !log.isBehindTombstone()
         && !log.getMetadata().isIncomplete()
         && !log.isDiskStalled();

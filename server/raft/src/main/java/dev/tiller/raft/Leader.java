@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -232,8 +233,8 @@ final class Leader {
         && changeMembership(remaining);
   }
 
-  boolean updateDemotion() {
-    Membership membership = demotionPlanner.planStep(replicators);
+  boolean updateDemotion(IntPredicate isAbsent) {
+    Membership membership = demotionPlanner.planStep(replicators, isAbsent);
     return membership != null && changeMembership(membership);
   }
 
@@ -358,7 +359,7 @@ final class Leader {
       return true;
     }
     demotionPlanner.suspendDemotion();
-    updateDemotion();
+    updateDemotion(voterId -> false);
     return false;
   }
 

@@ -8,6 +8,7 @@ import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftMessage.VoteResponse;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -259,9 +260,11 @@ public final class RaftNode {
   /**
    * Proposes the next step of a silent voter's {@link Demotion}, or of its end; returns whether it
    * did. The host calls it on every tick, once all replicas understand demotions.
+   *
+   * @param isAbsent selects the voters whose silence began long before this leader could count it
    */
-  public boolean updateDemotion() {
-    return leader != null && leader.updateDemotion();
+  public boolean updateDemotion(IntPredicate isAbsent) {
+    return leader != null && leader.updateDemotion(isAbsent);
   }
 
   /** Reports evidence that {@code replicaId} runs, which prevents or ends its demotion. */
@@ -285,6 +288,11 @@ public final class RaftNode {
   /** Makes this replica a follower that knows no leader. Any voter may win the next election. */
   public void stepDown() {
     becomeFollower();
+  }
+
+  /** Keeps this replica from campaigning for two election timeouts. It still votes. */
+  public void suspendCampaigns() {
+    election.suspendCampaigns();
   }
 
   public boolean isTransferringLeadership() {

@@ -16,7 +16,7 @@ public record RaftSettings(
         int electionTicks,
     @Setting(
             name = "demotion-ticks",
-            defaultValue = "60",
+            defaultValue = "120",
             min = "" + RaftSettings.MIN_ELECTION_TICKS,
             max = "1000000",
             isPublic = true,

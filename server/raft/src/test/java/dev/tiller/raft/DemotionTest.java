@@ -90,7 +90,7 @@ class DemotionTest {
     cluster.advanceTime(CONVERGENCE_MS);
     TestDisk backup = cluster.getReplica(2).disk.copy();
     cluster.partitionNetwork(1);
-    assertThat(cluster.getNode(1).updateDemotion()).isTrue();
+    assertThat(cluster.getNode(1).updateDemotion(voterId -> false)).isTrue();
     cluster.waitUntil(() -> cluster.findLeader().filter(leader -> leader.id != 1).isPresent());
     cluster.commitEntry("x");
 
@@ -111,7 +111,7 @@ class DemotionTest {
 
     cluster.partitionNetwork(1);
     cluster.getNode(2).recordPresence(3);
-    assertThat(cluster.getNode(2).updateDemotion()).isTrue();
+    assertThat(cluster.getNode(2).updateDemotion(voterId -> false)).isTrue();
 
     assertNoLeaderServes();
     cluster.healNetwork();

@@ -130,7 +130,7 @@ final class TestReplica implements RaftHost {
       runInput(node::onTick);
     }
     if (isResponsive() && cluster.demotesVoters) {
-      runInput(node::updateDemotion);
+      runInput(() -> node.updateDemotion(voterId -> false));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.PresenceReport;
 import io.micrometer.core.instrument.Counter;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +22,14 @@ record DemotionDriver(
     int shardId,
     RaftNode node,
     IntSupplier featureLevel,
+    IntPredicate isBrokerAbsent,
     Counter demotions,
     BiConsumer<Integer, PeerMessage.Builder> messageSender) {
   private static final Logger LOG = LoggerFactory.getLogger(DemotionDriver.class);
 
   void updateDemotion() {
     Membership previous = node.getMembership();
-    if (!isEnabled() || !node.updateDemotion()) {
+    if (!isEnabled() || !node.updateDemotion(isBrokerAbsent)) {
       return;
     }
     Membership proposed = node.getMembership();

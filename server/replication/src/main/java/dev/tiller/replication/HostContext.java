@@ -25,6 +25,7 @@ final class HostContext {
   final BufferMemory memory;
   final DiskMonitor disk;
   final BackPressure backPressure;
+  final AbsentPeers absentPeers;
   final ShardDirectory directory;
   final HostLoops loops;
   final SnapshotThrottle snapshotThrottle;
@@ -64,6 +65,7 @@ final class HostContext {
         new CutSnapshots(
             storage, environment.loops().get(0), () -> disk.getReserve() != DiskReserve.SUFFICIENT);
     backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
+    absentPeers = new AbsentPeers(settings, environment.loops().get(0)::getMonotonicMs);
     directory = new ShardDirectory(environment.loops().size());
 
     snapshotThrottle = new SnapshotThrottle(settings.snapshots());

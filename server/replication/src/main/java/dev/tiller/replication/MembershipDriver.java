@@ -145,6 +145,21 @@ final class MembershipDriver {
     }
   }
 
+  /**
+   * Ends the leadership of a damaged replica that cannot commit and does not reach every voter. Its
+   * followers may need a snapshot, which only that voter can read, and they refuse it their votes
+   * while they hear a leader.
+   */
+  void yieldToUnreachableVoter() {
+    List<Integer> voterIds = node.getMembership().getVotersList();
+    if (!node.isGroupAvailable()
+        && node.getStatus().followers().stream()
+            .anyMatch(follower -> voterIds.contains(follower.replicaId()) && !follower.active())) {
+      node.stepDown();
+      node.suspendCampaigns();
+    }
+  }
+
   List<Integer> listOtherVoters() {
     return node.getMembership().getVotersList().stream().filter(id -> id != brokerId).toList();
   }

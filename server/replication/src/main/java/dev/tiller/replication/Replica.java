@@ -121,6 +121,7 @@ final class Replica implements LoopIo.FlushListener {
             shard.shardId,
             node,
             () -> host.featureLevel,
+            host.absentPeers::isAbsent,
             host.metrics.demotions,
             shard::sendMessage);
     RowExchange rowExchange =

@@ -129,6 +129,7 @@ public final class ReplicaHost implements AutoCloseable {
    */
   public void onPeerFrame(EventLoop currentLoop, int sourceBrokerId, SharedBuffer encodedFrame) {
     PeerFrame frame = PeerFrame.decodeFrame(encodedFrame);
+    host.absentPeers.recordFrame(sourceBrokerId);
     if (!commands.isStarted()) {
       return;
     }
@@ -173,6 +174,11 @@ public final class ReplicaHost implements AutoCloseable {
     runOnReplicas(replica -> replica.onPeerReset(brokerId));
   }
 
+  /** Reports that a broker's address accepts no connection, as after its process has exited. */
+  public void onConnectRefused(int brokerId) {
+    host.absentPeers.recordRefusal(brokerId);
+  }
+
   /** Makes one attempt to transfer each leadership to a voter that is caught up. */
   public void transferLeaderships() {
     runOnReplicas(Replica::transferLeadershipToAnyVoter);
@@ -180,6 +186,7 @@ public final class ReplicaHost implements AutoCloseable {
 
   /** Reports that a broker has become silent. Its followers here start a pre-vote. */
   public void onPeerSuspected(int brokerId) {
+    host.absentPeers.recordSuspicion(brokerId);
     runOnReplicas(replica -> replica.onPeerSuspected(brokerId));
   }
 

@@ -81,6 +81,8 @@ final class ReplicaRepair {
     membershipDriver.resignLeadership();
     if (++leaderTickCount % timeoutTicks == 0) {
       requestMissingRows();
+    } else if (leaderTickCount > timeoutTicks) {
+      membershipDriver.yieldToUnreachableVoter();
     }
   }
 

@@ -85,6 +85,24 @@ class DamagedStoreTest {
   }
 
   @Test
+  void damagedLeaderYieldsToAnUnreachableVoterIfItsFollowerNeedsASnapshot() {
+    TestBroker leader = cluster.getBroker(1);
+    cluster.getBroker(3).isIsolated = true;
+    cluster.incrementCounters(20);
+    cluster.awaitCheckpoints();
+    damageRow(1, 5);
+    leader.unreachableBrokerId = 2;
+    cluster.getBroker(2).unreachableBrokerId = 1;
+    cluster.getBroker(3).isIsolated = false;
+    long startMs = cluster.getTimeMs();
+
+    cluster.incrementCounters(1);
+
+    assertThat(cluster.getTimeMs() - startMs).isLessThan(3000);
+    assertThat(cluster.findLeader(SHARD_ID).id).isEqualTo(2);
+  }
+
+  @Test
   void repairCompletesIfTheVolumeFillsBeforeTheCopyOpens() {
     cluster.getBroker(1).lacksSpaceAfterReplacement = true;
     damageRow(1, 5);

@@ -53,6 +53,9 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
 
   private record UnwrittenRequest(long requestId, int shardId, RequestBody bodyCopy) {}
 
+  /** A connect fails after this many times {@link RouterSettings#connectTimeoutMs}. */
+  private static final int MAX_CONNECT_INTERVALS = 6;
+
   private final EventLoop loop;
   private final String address;
   private final IdentityCheck identityCheck;
@@ -105,7 +108,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     this.dormantConnections = dormantConnections;
     Hello hello = handshake.createHello().toBuilder().setRelayTargetId(relayTargetId).build();
     connection =
-        new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), this);
+        new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), MAX_CONNECT_INTERVALS, this);
     batcher = new FrameBatcher(loop, settings.frameSpacing(), connection::send);
     scheduleCheck();
   }

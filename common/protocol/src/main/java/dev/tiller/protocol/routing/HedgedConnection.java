@@ -16,14 +16,12 @@ import org.jspecify.annotations.Nullable;
  * retransmission backoff. Frames sent before the Hello is answered may be lost. Owned by one loop.
  */
 public final class HedgedConnection implements Connection {
-  /** The first attempt times out after this many intervals. */
-  private static final int MAX_INTERVAL_COUNT = 6;
-
   private final EventLoop loop;
   private final Network network;
   private final String address;
   private final Hello hello;
   private final int intervalMs;
+  private final int maxIntervalCount;
   private final ConnectionHandler handler;
   private Attempt primary;
   private @Nullable Attempt secondary;
@@ -31,19 +29,25 @@ public final class HedgedConnection implements Connection {
   private int intervalCount;
   private @Nullable String timeoutReason;
 
-  /** Connects and sends {@code hello}. Call it on {@code loop}. */
+  /**
+   * Connects and sends {@code hello}. Call it on {@code loop}.
+   *
+   * @param maxIntervalCount the intervals after which the first attempt times out
+   */
   public HedgedConnection(
       EventLoop loop,
       Network network,
       String address,
       Hello hello,
       int intervalMs,
+      int maxIntervalCount,
       ConnectionHandler handler) {
     this.loop = loop;
     this.network = network;
     this.address = address;
     this.hello = hello;
     this.intervalMs = intervalMs;
+    this.maxIntervalCount = maxIntervalCount;
     this.handler = handler;
     primary = new Attempt();
     timer = loop.schedule(intervalMs, this::onIntervalEnded);
@@ -76,7 +80,7 @@ public final class HedgedConnection implements Connection {
   }
 
   private void onIntervalEnded() {
-    if (++intervalCount == MAX_INTERVAL_COUNT) {
+    if (++intervalCount == maxIntervalCount) {
       timeoutReason = "not established after " + (long) intervalCount * intervalMs + " ms";
       close();
       return;

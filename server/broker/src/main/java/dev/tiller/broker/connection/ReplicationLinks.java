@@ -49,6 +49,11 @@ public final class ReplicationLinks implements PeerLink {
   /** Reconnecting is faster than waiting for TCP's retransmission backoff after a partition. */
   private static final int CONFIRMATION_TIMEOUT_MS = 4000;
 
+  /** Below the election timeout, since a vote may be waiting for the link. */
+  private static final int CONNECT_INTERVAL_MS = 500;
+
+  private static final int MAX_CONNECT_INTERVALS = 48;
+
   /** A peer that is just joining refuses a few connections. */
   private static final int REFUSALS_BEFORE_WARNING = 50;
 
@@ -63,14 +68,22 @@ public final class ReplicationLinks implements PeerLink {
   private final Network network;
   private final Directory directory;
   private final IntConsumer slowTransferListener;
+  private final IntConsumer refusalListener;
   private final List<Map<Integer, Link>> linksByLoop = new ArrayList<>();
 
-  /** {@code slowTransferListener} gets the ID of a peer that is still receiving a slow frame. */
+  /**
+   * Creates no connection yet.
+   *
+   * @param slowTransferListener gets the ID of a peer that is still receiving a slow frame
+   * @param refusalListener gets the ID of a peer whose connection ended before it answered the Hello
+   */
   public ReplicationLinks(
       List<EventLoop> loops,
       Network network,
       Directory directory,
-      IntConsumer slowTransferListener) {
+      IntConsumer slowTransferListener,
+ IntConsumer refusalListener) {
+    this.refusalListener = refusalListener;
     this.slowTransferListener = slowTransferListener;
     this.loops = loops;
     this.network = network;
@@ -159,6 +172,9 @@ public final class ReplicationLinks implements PeerLink {
 
     @Override
     public void onClosed(String reason) {
+      if (!established) {
+        refusalListener.accept(peerId);
+      }
       connection = null;
       confirmationDeadlineMs = Long.MAX_VALUE;
       reconnectAtMs = loop.getMonotonicMs() + backoff.drawDelayMs(established && refusalCount == 0);
@@ -184,7 +200,7 @@ public final class ReplicationLinks implements PeerLink {
               .setSourceLoopIndex(loopIndex);
       Hello hello = directory.createHello().toBuilder().setReplication(replication).build();
       connection =
-          new HedgedConnection(loop, network, address, hello, CONFIRMATION_TIMEOUT_MS, this);
+          new HedgedConnection(loop, network, address, hello, CONNECT_INTERVAL_MS, MAX_CONNECT_INTERVALS, this);
       established = false;
       version = hello.getMinVersion();
     }

@@ -20,7 +20,7 @@ class ReplicationLinksTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<FakeConnection> connections = new ArrayList<>();
   private final ReplicationLinks links =
-      new ReplicationLinks(List.of(loop), new FakeNetwork(), new FakeDirectory(), peerId -> {});
+      new ReplicationLinks(List.of(loop), new FakeNetwork(), new FakeDirectory(), peerId -> {}, peerId -> {});
 
   @Test
   void closesUnwritableLinkWhoseLastConfirmationFollowedItsLastSend() {
@@ -56,6 +56,18 @@ class ReplicationLinksTest {
     links.send(0, PEER_ID, List.of());
 
     assertThat(outgoing.closed).isFalse();
+  }
+
+  @Test
+  void repeatsAHungConnectWithinAnElectionTimeout() {
+    FakeConnection hung = openUnwritableLink();
+    loop.advanceMs(10_000);
+    int attemptCount = connections.size();
+
+    loop.advanceMs(900);
+
+    assertThat(connections).hasSizeGreaterThan(attemptCount);
+    assertThat(hung.closed).as("the first attempt may be merely slow").isFalse();
   }
 
   private FakeConnection openUnwritableLink() {

@@ -29,6 +29,7 @@ final class ReplicaReports {
         .addAllLearnerIds(members.learnerIds())
         .setMembershipIndex(members.index())
         .setMembershipCommitted(members.committed())
+        .setDemotedVoterId(members.demotedVoterId())
         .setLeading(status.role() == ReplicaStatus.Role.LEADER)
         .setTerm(status.term())
         .setVerified(status.verified())

@@ -188,6 +188,11 @@ final class ClusterReporter {
         reasons.add(describeFault(brokerId, route).orElseGet(() -> describeLag(brokerId, route)));
       }
     }
+    if (leaderReport.getDemotedVoterId() != 0) {
+      reasons.add(
+          "broker %d is demoted, so the shard needs both other replicas"
+              .formatted(leaderReport.getDemotedVoterId()));
+    }
     if (route.getReplicaIdsCount() < observer.getReplicaCount(shard)) {
       reasons.add(
           "it has %d of %d replicas"

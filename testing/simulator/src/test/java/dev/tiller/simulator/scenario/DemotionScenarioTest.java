@@ -23,6 +23,8 @@ class DemotionScenarioTest {
     brokers.get(0).crashProcess(true);
     pipeline.saveMessages(KEY, "a");
     pipeline.runForMs(OUTAGE_MS);
+    assertThat(pipeline.findShard(INPUT).reason())
+        .contains("broker %d is demoted".formatted(pipeline.listBrokers().indexOf(brokers.get(0)) + 1));
 
     brokers.get(1).crashProcess(false);
     brokers.get(1).startProcess();
@@ -50,6 +52,49 @@ class DemotionScenarioTest {
     pipeline.saveMessages(KEY, "b");
     brokers.get(2).startProcess();
     pipeline.verifyEffects(Map.of(KEY, "ab"));
+  }
+
+  @ScenarioTest
+  void changesOfLeaderDoNotDelayTheDemotion(Pipeline pipeline) {
+    int shardId = pipeline.findShard(INPUT).shardId();
+    List<SimulatedBroker> brokers = pipeline.listReplicas(INPUT);
+    brokers.get(2).crashProcess(true);
+    for (int index = 1; index <= 3; index++) {
+      pipeline.runForMs(3000);
+      pipeline.transferLeadership(shardId, brokers.get(index % 2));
+    }
+    pipeline.runForMs(3500);
+
+    brokers.get(1).crashProcess(false);
+    brokers.get(1).startProcess();
+
+    pipeline.saveMessages(KEY, "a");
+  }
+
+  @ScenarioTest
+  void brokerThatExitedIsDemotedEarlierThanASilentOne(Pipeline pipeline) {
+    List<SimulatedBroker> brokers = pipeline.listReplicas(INPUT);
+    brokers.get(2).crashProcess(false);
+    pipeline.runForMs(7000);
+
+    brokers.get(1).crashProcess(false);
+    brokers.get(1).startProcess();
+
+    pipeline.saveMessages(KEY, "a");
+  }
+
+  @ScenarioTest
+  void consecutivePausesOfEightSecondsStopNoShard(Pipeline pipeline) {
+    for (SimulatedBroker broker : pipeline.listBrokers()) {
+      long endMs = pipeline.getCluster().getScheduler().getNowMs() + 8000;
+      broker.getProcess().pauseForMs(8000);
+      pipeline.saveMessages(KEY, "a");
+      long remainingMs = endMs - pipeline.getCluster().getScheduler().getNowMs();
+      assertThat(remainingMs).isPositive();
+      pipeline.runForMs(remainingMs);
+    }
+
+    assertThat(pipeline.readCounter(DEMOTIONS)).isZero();
   }
 
   @ScenarioTest
