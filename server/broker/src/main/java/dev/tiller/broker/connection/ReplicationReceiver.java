@@ -11,6 +11,7 @@ public final class ReplicationReceiver implements FrameReceiver {
   private final ReplicaHost host;
   private final PeerFailureDetector.PeerMonitor monitor;
   private final ConfirmationSender confirmationSender;
+  private boolean hasReceivedFrame;
 
   public ReplicationReceiver(
       Connection connection, int peerId, ReplicaHost host, PeerFailureDetector detector) {
@@ -24,6 +25,7 @@ public final class ReplicationReceiver implements FrameReceiver {
   @Override
   public void onFrame(SharedBuffer frame) {
     monitor.recordReceipt();
+    hasReceivedFrame = true;
     host.onPeerFrame(connection.getLoop(), peerId, frame);
     confirmationSender.confirmFrame();
   }
@@ -40,6 +42,9 @@ public final class ReplicationReceiver implements FrameReceiver {
 
   @Override
   public void onClosed() {
-    host.onPeerReset(peerId);
+    // A discarded attempt of a hedged connect carries only its Hello, and must depose no leader.
+    if (hasReceivedFrame) {
+      host.onPeerReset(peerId);
+    }
   }
 }

@@ -11,6 +11,9 @@ import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
 
 /** Follows the procedures of docs/recovery.md and docs/operations.md, and counts the effects. */
 class RecoveryProcedureTest {
@@ -50,7 +53,13 @@ class RecoveryProcedureTest {
     pipeline.verifyEffects(Map.of(KEY, "abc"));
   }
 
-  @ScenarioTest
+  /** The demotion that follows a vouch would make a second one needless. */
+  static Stream<Pipeline> createPipelinesWithoutDemotion() {
+    return Pipeline.createConfiguredPipelines(Map.of("replication.raft.demotion-ticks", "1000000"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createPipelinesWithoutDemotion")
   void waitingShardResumesAfterAVouchUntilThatBrokerRestartsAgain(Pipeline pipeline) {
     SimulatedBroker restarted = stopThirdBrokerAndRestartSecond(pipeline);
 
