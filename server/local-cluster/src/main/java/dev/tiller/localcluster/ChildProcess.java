@@ -100,8 +100,11 @@ public final class ChildProcess implements AutoCloseable {
 
   /** Returns the CPUs on which this JVM may run. */
   public static List<Integer> listAllowedCpus() {
-    String output =
-        runUtility("taskset", "-p", Long.toString(ProcessHandle.current().pid())).strip();
+    return listAllowedCpus(ProcessHandle.current().pid());
+  }
+
+  static List<Integer> listAllowedCpus(long pid) {
+    String output = runUtility("taskset", "-p", Long.toString(pid)).strip();
     BigInteger mask = new BigInteger(output.substring(output.lastIndexOf(' ') + 1), 16);
     return IntStream.range(0, mask.bitLength()).filter(mask::testBit).boxed().toList();
   }

@@ -43,6 +43,7 @@ final class HostContext {
   volatile IntPredicate isRetiredShard = shardId -> false;
 
   volatile int featureLevel = FeatureLevel.V3;
+  volatile CpuSupply cpuSupply = CpuSupply.SUFFICIENT;
 
   /** Calls no method of {@code loops}, which may be under construction. */
   HostContext(HostEnvironment environment, Recovery.Result recovered, HostLoops loops) {
@@ -102,6 +103,11 @@ final class HostContext {
    */
   long getMaxArchivedEntryCount() {
     return settings.checkpoints().bufferBytes() / EntryPositions.BYTES_PER_ENTRY / countReplicas();
+  }
+
+  /** A peer of the previous release would not understand a report of a shortage. */
+  CpuSupply getCpuSupply() {
+    return featureLevel >= FeatureLevel.V4 ? cpuSupply : CpuSupply.SUFFICIENT;
   }
 
   private int countReplicas() {

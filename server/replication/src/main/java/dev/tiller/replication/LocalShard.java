@@ -343,6 +343,11 @@ final class LocalShard implements SnapshotReceiver.Target {
       case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
       case PRESENCE_REPORT ->
           receiver.node.recordPresence(message.getPresenceReport().getVoterId());
+      case CPU_SHORTAGE -> {
+        if (receiver.starvationHandover.recordReport(senderId, message.getCpuShortage())) {
+          receiver.onPeerSuspected(senderId);
+        }
+      }
       case DAMAGE_REPORT -> receiver.onDamageReported(senderId);
       case ROW_REQUEST -> receiver.repair.onRowRequest(senderId, message.getRowRequest());
       case ROW_REPLY -> receiver.repair.onRowReply(senderId, message.getRowReply());

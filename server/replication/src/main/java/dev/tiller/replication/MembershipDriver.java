@@ -160,6 +160,11 @@ final class MembershipDriver {
     }
   }
 
+  /** Returns whether this leader's followers would elect one of themselves and commit promptly. */
+  boolean canFollowersElect() {
+    return isStable() && listOtherVoters().size() >= 2 && listLaggingFollowers().isEmpty();
+  }
+
   List<Integer> listOtherVoters() {
     return node.getMembership().getVotersList().stream().filter(id -> id != brokerId).toList();
   }

@@ -60,6 +60,7 @@ final class Replica implements LoopIo.FlushListener {
   final SplitDriver splitDriver;
   final ReplicaRepair repair;
   private final DemotionDriver demotionDriver;
+  final StarvationHandover starvationHandover;
   final RangeChangeGate rangeChangeGate;
   final LogArchive logArchive;
   private final FollowerRepairs followerRepairs;
@@ -124,6 +125,9 @@ final class Replica implements LoopIo.FlushListener {
             host.absentPeers::isAbsent,
             host.metrics.demotions,
             shard::sendMessage);
+    starvationHandover =
+        new StarvationHandover(
+            node, membershipDriver, host::getCpuSupply, shard::sendMessage, electionTicks);
     RowExchange rowExchange =
         new RowExchange(
             node, rows, host.storage, loop.eventLoop, host.settings.snapshots().chunkBytes());
@@ -354,6 +358,7 @@ final class Replica implements LoopIo.FlushListener {
     if (session == null || !session.isSplitting()) {
       demotionDriver.updateDemotion();
     }
+    starvationHandover.onTick(this::advance);
     advanceRepairs();
     catchUpLimiter.onTick();
     if (session != null) {

@@ -179,6 +179,11 @@ public final class ReplicaHost implements AutoCloseable {
     host.absentPeers.recordRefusal(brokerId);
   }
 
+  /** A starved broker resigns each leadership whose followers have their cores. */
+  public void setCpuSupply(CpuSupply supply) {
+    host.cpuSupply = supply;
+  }
+
   /** Makes one attempt to transfer each leadership to a voter that is caught up. */
   public void transferLeaderships() {
     runOnReplicas(Replica::transferLeadershipToAnyVoter);

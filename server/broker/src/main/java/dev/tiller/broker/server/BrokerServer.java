@@ -97,6 +97,12 @@ public final class BrokerServer implements AutoCloseable {
     LoopWatchdog.watchLoops(
         Stream.concat(transport.getLoops().stream(), controlTransport.getLoops().stream()).toList(),
         this::onFatalError);
+    new CpuSupplyMonitor(
+            environment.controlLoop(),
+            environment.loops(),
+            CpuTicks::readTicks,
+            broker.getReplicaHost()::setCpuSupply)
+        .scheduleSample();
   }
 
   public AvailabilityProbes getProbes() {

@@ -1,6 +1,8 @@
 package dev.tiller.simulator.fault;
 
 import dev.tiller.broker.Broker;
+import dev.tiller.replication.CpuSupply;
+import dev.tiller.broker.Broker;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.wire.Request;
@@ -303,6 +305,12 @@ public final class FaultInjector {
     IntConsumer delaySetter = scheduler.drawElement(delaySetters);
     int delayMs = scheduler.drawValue(50, 300, 700);
     applyDelay(delaySetter, delayMs, durationMs);
+    Broker running = broker.findBroker();
+    if (running != null && scheduler.drawChance(0.5)) {
+      running.getReplicaHost().setCpuSupply(CpuSupply.STARVED);
+      scheduler.scheduleAfterMs(
+          durationMs, () -> running.getReplicaHost().setCpuSupply(CpuSupply.SUFFICIENT));
+    }
     // A task or frame from the fault's last moment is still delayed in full.
     lastRepairMs = Math.max(lastRepairMs, scheduler.getNowMs() + durationMs + delayMs);
     stalls.recordImpairment(broker, durationMs + delayMs);

@@ -1,6 +1,7 @@
 package dev.tiller.verifier.scenario.cluster;
 
 import dev.tiller.localcluster.ChildProcess;
+import dev.tiller.localcluster.CpuContention;
 import dev.tiller.localcluster.LocalBroker;
 import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.localcluster.PeriodicPause;
@@ -20,6 +21,8 @@ enum BrokerFailure {
   FLAPPING(1500),
   /** It is paused for two thirds of the time, each time too briefly to be suspected. */
   STARVATION(750),
+  /** Other processes take most of its cores. It is skipped unless the brokers are pinned. */
+  CONTENTION(750),
   SIGTERM(75),
   SIGKILL(150);
 
@@ -56,6 +59,7 @@ enum BrokerFailure {
       case FLAPPING -> startFlapping(injector);
       case STARVATION ->
           new PeriodicPause(broker, STARVATION_PAUSE_MS, STARVATION_PERIOD_MS)::close;
+      case CONTENTION -> new CpuContention(broker)::close;
       case SIGTERM -> {
         CompletableFuture<?> exit = process.terminate();
         yield () -> {

@@ -1,6 +1,7 @@
 package dev.tiller.verifier.scenario.cluster;
 
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.localcluster.CpuContention;
 import dev.tiller.localcluster.LocalBroker;
 import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.fault.FaultInjector;
@@ -48,7 +49,7 @@ public final class FailoverScenario implements Scenario {
 
   @Override
   public String getDescription() {
-    return "At %s, each of seven failures of one broker stalls queues only briefly."
+    return "At %s, each of eight failures of one broker stalls queues only briefly."
         .formatted(load == Load.FIXED ? "20,000 sends/s" : "60% of the peak rate");
   }
 
@@ -63,6 +64,9 @@ public final class FailoverScenario implements Scenario {
       report.addFigure("failover.sends_per_s", rate);
       LocalBroker broker = cluster.getBroker(0);
       for (BrokerFailure failure : BrokerFailure.values()) {
+        if (failure == BrokerFailure.CONTENTION && !CpuContention.hasOwnCores(broker)) {
+          continue;
+        }
         String name = failure.name().toLowerCase(Locale.ROOT);
         WorkloadBuilder workload =
             new WorkloadBuilder(name).setLoad(rate, WARMUP_SECONDS, MEASURED_SECONDS);
