@@ -8,11 +8,15 @@ import dev.tiller.replication.store.DiskMonitor;
  * Keeps a follower that has missed more log than fits from filling its disk, after which it could
  * not apply the deletions that follow. It instead ignores its leader for longer than the log of a
  * silent follower is retained. It then gets a snapshot, which holds only the rows that still exist.
+ * New entries that do not fit are taken slowly, so that a checkpoint can free the WAL between them.
  * Owned by the shard's loop.
  */
 final class CatchUpLimiter {
   /** A deferred follower of a draining shard lags by less than this, and is never limited. */
   private static final long MIN_LIMITED_BYTES = 128 << 10;
+
+  /** Applies after a tick's first request, which is taken at any size so that a drain never stops. */
+  private static final long MAX_EXCESS_BYTES_PER_TICK = 16 << 10;
 
   private final RaftNode node;
   private final DiskMonitor disk;
@@ -21,6 +25,7 @@ final class CatchUpLimiter {
   /** The size of the requests since the log last reached the leader's commit index. */
   private long receivedBytes;
 
+  private long excessBytes;
   private int lastRequestBytes;
   private long remainingSilenceTicks;
 
@@ -45,10 +50,21 @@ final class CatchUpLimiter {
         receivedBytes = 0;
       }
     }
-    return remainingSilenceTicks == 0;
+    return remainingSilenceTicks == 0 && admitSize(request);
+  }
+
+  /** A leader learns of this disk only after it has sent a window, which can exceed the reserve. */
+  private boolean admitSize(AppendRequest request) {
+    if (request.entries().isEmpty() || disk.canStoreMissedEntries(request.getSizeBytes())) {
+      return true;
+    }
+    boolean isFirst = excessBytes == 0;
+    excessBytes += request.getSizeBytes();
+    return isFirst || excessBytes <= MAX_EXCESS_BYTES_PER_TICK;
   }
 
   void onTick() {
+    excessBytes = 0;
     if (remainingSilenceTicks > 0) {
       remainingSilenceTicks =
           disk.canStoreMissedEntries(lastRequestBytes) ? 0 : remainingSilenceTicks - 1;
