@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks inside the brokers, for what no client can see. */
 public final class ReplicaInspector {
+  /** Outputs that were committed as the disks filled wait in the outbox until space is freed. */
+  private static final String FULL_DISK_REASON =
+      "(its leader, broker \\d+, refuses or delays commits whose outputs [^;]*; )?"
+          + "(the disk of broker \\d+ is full(; )?)+";
+
   private static final int POLL_INTERVAL_MS = 300;
 
   private final SimulatedCluster cluster;
@@ -198,7 +203,7 @@ public final class ReplicaInspector {
     for (ClusterStatus.Shard shard : status.shards()) {
       // Replicas must also become equal while full disks, and nothing else, block their shard.
       if (shard.health() != ClusterStatus.Health.HEALTHY
-          && !shard.reason().matches("(the disk of broker \\d+ is full(; )?)+")) {
+          && !shard.reason().matches(FULL_DISK_REASON)) {
         return "no progress: " + shard;
       }
       List<List<KeyValue>> copies = new ArrayList<>();
