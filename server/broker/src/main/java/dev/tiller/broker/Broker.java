@@ -99,7 +99,7 @@ public final class Broker {
                     environment.network(),
                     new PeerDirectory(),
                     peerId -> getReplicaHost().onSlowTransfer(peerId),
- peerId -> getReplicaHost().onConnectRefused(peerId)),
+                    peerId -> getReplicaHost().onConnectRefused(peerId)),
                 leaderChanges::addChange,
                 records -> SavedMemberships.checkStartAllowed(records, identity.clusterId())));
     agent =

@@ -25,8 +25,7 @@ public final class CpuContention implements AutoCloseable {
   /** Returns whether the busy loops would leave this JVM's cores alone. */
   public static boolean hasOwnCores(LocalBroker broker) {
     return Collections.disjoint(
-        ChildProcess.listAllowedCpus(),
-        ChildProcess.listAllowedCpus(broker.getProcess().getPid()));
+        ChildProcess.listAllowedCpus(), ChildProcess.listAllowedCpus(broker.getProcess().getPid()));
   }
 
   @Override

@@ -156,7 +156,9 @@ final class Replicator {
     } else if (probeIndex < getSentIndex()) {
       if (isPipelining && progress.getAcceptedIndex() > 0) {
         congestionWindowBytes =
-            Math.max(local.getSettings().maxAppendBytes(), Math.min(inflightBytes, getWindowBytes()) / 2);
+            Math.max(
+                local.getSettings().maxAppendBytes(),
+                Math.min(inflightBytes, getWindowBytes()) / 2);
       }
       // The rejections of the other pipelined requests yield the same index and send nothing.
       startProbing(probeIndex);

@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Times the silence of each peer across all shards, so that neither an election nor a split delays
- * a demotion. A peer that refuses connections has probably exited, and would return unverified,
- * so it is absent after half of the delay. See {@code journal/voter-demotion.md}. Thread-safe.
+ * a demotion. A peer that refuses connections has probably exited, and would return unverified, so
+ * it is absent after half of the delay. See {@code journal/voter-demotion.md}. Thread-safe.
  */
 final class AbsentPeers {
   private final Map<Integer, Long> deadlinesMsByPeer = new ConcurrentHashMap<>();

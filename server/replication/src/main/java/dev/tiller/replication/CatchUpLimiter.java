@@ -15,7 +15,9 @@ final class CatchUpLimiter {
   /** A deferred follower of a draining shard lags by less than this, and is never limited. */
   private static final long MIN_LIMITED_BYTES = 128 << 10;
 
-  /** Applies after a tick's first request, which is taken at any size so that a drain never stops. */
+  /**
+   * Applies after a tick's first request, which is taken at any size so that a drain never stops.
+   */
   private static final long MAX_EXCESS_BYTES_PER_TICK = 16 << 10;
 
   private final RaftNode node;

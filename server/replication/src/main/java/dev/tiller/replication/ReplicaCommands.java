@@ -121,7 +121,10 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public CompletableFuture<Boolean> transferLeadership(int shardId, int targetId) {
     return runCommand(
-        shardId, replica -> !replica.starvationHandover.isUnfitTarget(targetId) && replica.membershipDriver.transferLeadership(List.of(targetId)));
+        shardId,
+        replica ->
+            !replica.starvationHandover.isUnfitTarget(targetId)
+                && replica.membershipDriver.transferLeadership(List.of(targetId)));
   }
 
   @Override

@@ -45,7 +45,8 @@ final class StarvationHandover {
     if (!reportsByFollower.isEmpty()) {
       reportsByFollower.values().removeIf(report -> report.expiryTick() <= tickCount);
     }
-    leaderTickCount = node.getRole() == Role.LEADER ? Math.min(leaderTickCount + 1, timeoutTicks) : 0;
+    leaderTickCount =
+        node.getRole() == Role.LEADER ? Math.min(leaderTickCount + 1, timeoutTicks) : 0;
     CpuSupply supply = localSupply.get();
     if (supply == CpuSupply.STARVED && canResign()) {
       node.stepDown();

@@ -108,7 +108,14 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     this.dormantConnections = dormantConnections;
     Hello hello = handshake.createHello().toBuilder().setRelayTargetId(relayTargetId).build();
     connection =
-        new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), MAX_CONNECT_INTERVALS, this);
+        new HedgedConnection(
+            loop,
+            network,
+            address,
+            hello,
+            settings.connectTimeoutMs(),
+            MAX_CONNECT_INTERVALS,
+            this);
     batcher = new FrameBatcher(loop, settings.frameSpacing(), connection::send);
     scheduleCheck();
   }

@@ -75,14 +75,15 @@ public final class ReplicationLinks implements PeerLink {
    * Creates no connection yet.
    *
    * @param slowTransferListener gets the ID of a peer that is still receiving a slow frame
-   * @param refusalListener gets the ID of a peer whose connection ended before it answered the Hello
+   * @param refusalListener gets the ID of a peer whose connection ended before it answered the
+   *     Hello
    */
   public ReplicationLinks(
       List<EventLoop> loops,
       Network network,
       Directory directory,
       IntConsumer slowTransferListener,
- IntConsumer refusalListener) {
+      IntConsumer refusalListener) {
     this.refusalListener = refusalListener;
     this.slowTransferListener = slowTransferListener;
     this.loops = loops;
@@ -200,7 +201,8 @@ public final class ReplicationLinks implements PeerLink {
               .setSourceLoopIndex(loopIndex);
       Hello hello = directory.createHello().toBuilder().setReplication(replication).build();
       connection =
-          new HedgedConnection(loop, network, address, hello, CONNECT_INTERVAL_MS, MAX_CONNECT_INTERVALS, this);
+          new HedgedConnection(
+              loop, network, address, hello, CONNECT_INTERVAL_MS, MAX_CONNECT_INTERVALS, this);
       established = false;
       version = hello.getMinVersion();
     }

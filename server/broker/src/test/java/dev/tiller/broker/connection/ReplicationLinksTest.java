@@ -20,7 +20,8 @@ class ReplicationLinksTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<FakeConnection> connections = new ArrayList<>();
   private final ReplicationLinks links =
-      new ReplicationLinks(List.of(loop), new FakeNetwork(), new FakeDirectory(), peerId -> {}, peerId -> {});
+      new ReplicationLinks(
+          List.of(loop), new FakeNetwork(), new FakeDirectory(), peerId -> {}, peerId -> {});
 
   @Test
   void closesUnwritableLinkWhoseLastConfirmationFollowedItsLastSend() {

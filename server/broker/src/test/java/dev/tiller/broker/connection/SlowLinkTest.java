@@ -122,7 +122,11 @@ class SlowLinkTest {
                         "cluster", TARGET, receiver, Connection.MAX_FRAME_BYTES)));
     ReplicationLinks links =
         new ReplicationLinks(
-            List.of(loop), network, new SinglePeerDirectory(), peerId -> events.add("sender"), peerId -> {});
+            List.of(loop),
+            network,
+            new SinglePeerDirectory(),
+            peerId -> events.add("sender"),
+            peerId -> {});
 
     links.send(0, 2, List.of(SharedBuffer.copyOf(LARGE_VALUE)));
     for (int elapsedMs = 0; elapsedMs < TRANSFER_MS - 1000; elapsedMs += 500) {

@@ -1,11 +1,10 @@
 package dev.tiller.simulator.fault;
 
 import dev.tiller.broker.Broker;
-import dev.tiller.replication.CpuSupply;
-import dev.tiller.broker.Broker;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.replication.CpuSupply;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;

@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 
 /**
  * Fails the seed if a shard has no working leader for {@link #MAX_STALL_MS} while a majority of its
- * voters is healthy and connected. A demoted voter does not count, but must be promoted within that time once all voters are
- * healthy and connected.
+ * voters is healthy and connected. A demoted voter does not count, but must be promoted within that
+ * time once all voters are healthy and connected.
  */
 final class StallMonitor {
   /** Covers the longest election timeout, after a leader has taken 1 s to step down. */
@@ -176,7 +176,7 @@ final class StallMonitor {
 
   private boolean areAllConnected(List<Replica> group) {
     return group.stream()
-            .allMatch(first -> group.stream().allMatch(second -> areConnected(first, second)));
+        .allMatch(first -> group.stream().allMatch(second -> areConnected(first, second)));
   }
 
   private boolean isHealthy(Replica replica) {

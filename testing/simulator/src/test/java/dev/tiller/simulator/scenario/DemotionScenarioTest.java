@@ -24,7 +24,8 @@ class DemotionScenarioTest {
     pipeline.saveMessages(KEY, "a");
     pipeline.runForMs(OUTAGE_MS);
     assertThat(pipeline.findShard(INPUT).reason())
-        .contains("broker %d is demoted".formatted(pipeline.listBrokers().indexOf(brokers.get(0)) + 1));
+        .contains(
+            "broker %d is demoted".formatted(pipeline.listBrokers().indexOf(brokers.get(0)) + 1));
 
     brokers.get(1).crashProcess(false);
     brokers.get(1).startProcess();

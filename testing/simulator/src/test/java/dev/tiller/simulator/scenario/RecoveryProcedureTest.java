@@ -11,9 +11,9 @@ import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Follows the procedures of docs/recovery.md and docs/operations.md, and counts the effects. */
 class RecoveryProcedureTest {

@@ -50,7 +50,7 @@ class OutageFloodTest {
   private static final String WATCH_CLASS = "dev.tiller.broker.request.LeaderChangeWatchers$Watch";
   private static final List<String> REQUEST_CLASSES =
       List.of(
-CALL_CLASS,
+          CALL_CLASS,
           "dev.tiller.gateway.http.RequestMemory",
           "dev.tiller.client.internal.StagedMessage");
 
@@ -210,7 +210,9 @@ CALL_CLASS,
             () -> assertFewRequests(ChildProcess.runUtility(jcmd, pid, "GC.class_histogram")));
   }
 
-  /** Beside each caller's one watch, an idle broker has only the calls of heartbeats and transfers. */
+  /**
+   * Beside each caller's one watch, an idle broker has only the calls of heartbeats and transfers.
+   */
   private static void assertFewRequests(String histogram) {
     assertThat(histogram).contains("dev.tiller.broker.Broker");
     for (String className : REQUEST_CLASSES) {
