@@ -17,6 +17,7 @@ public final class ShardLocation {
   private int targetId;
   private boolean targetConfirmed;
   private long nextRefreshMs = Long.MIN_VALUE;
+  private long nextRangeCheckMs = Long.MIN_VALUE;
 
   ShardLocation(ShardRoute route) {
     shardId = route.getShardId();
@@ -79,6 +80,15 @@ public final class ShardLocation {
       return false;
     }
     nextRefreshMs = nowMs + intervalMs;
+    return true;
+  }
+
+  /** Limits the refreshes after refusals that do not mention the range. */
+  boolean tryStartRangeCheck(long nowMs, long intervalMs) {
+    if (nowMs < nextRangeCheckMs) {
+      return false;
+    }
+    nextRangeCheckMs = nowMs + intervalMs;
     return true;
   }
 

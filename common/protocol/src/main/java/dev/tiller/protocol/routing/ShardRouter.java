@@ -296,6 +296,10 @@ public final class ShardRouter {
       default -> {
         if (pool.isUnreachable(address) || grid.isSuspected(shard.getTargetId())) {
           chooseNextReplica(shard);
+        } else if (Failures.isRetriable(failure.getCode())
+            && shard.tryStartRangeCheck(loop.getMonotonicMs(), getSettings().connectTimeoutMs())) {
+          // A stopped or full shard can refuse a request for a part that has been split off.
+          requestRouting(address, GetRouting.newBuilder().addRanges(shard.getRange()));
         }
       }
     }
