@@ -117,7 +117,6 @@ final class QueueShard implements KeyListener {
     this.runtime = runtime;
     this.metadata = metadata;
     catalogBarrier = new CatalogBarrier(runtime, metadata);
-    retirer = new ShardRetirer(runtime, metadata);
     absorber = new ShardAbsorber(runtime, metadata);
     keys = new KeyTable(runtime, metadata, this);
     states = new KeyStates(runtime, keys);
@@ -137,6 +136,7 @@ final class QueueShard implements KeyListener {
         new TransferReceiver(runtime, sources, outbox, holds, writer, admission, growth);
     TopicExpander topics = new TopicExpander(runtime, writer, admission, loadSampler);
     producers = new Producers(runtime, metadata, outbox, writer, admission, topics);
+    retirer = new ShardRetirer(runtime, metadata, producers.trimmer::trimShardSessions);
     RecordTrimmer recordTrimmer = new RecordTrimmer(runtime, metadata);
     idempotentSends =
         new IdempotentSendHandler(

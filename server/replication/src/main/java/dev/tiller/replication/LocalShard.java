@@ -362,7 +362,7 @@ final class LocalShard implements SnapshotReceiver.Target {
 
   void onTick() {
     snapshotReceiver.onTick();
-    if (replica != null) {
+    if (replica != null && !isRetiredWithoutRows()) {
       replica.onTick();
     }
   }
@@ -376,7 +376,7 @@ final class LocalShard implements SnapshotReceiver.Target {
     LOG.warn("Discarded the damaged replica of shard {}; a healthy quorum has its data", shardId);
   }
 
-  private boolean isRetiredWithoutRows() {
+  boolean isRetiredWithoutRows() {
     return !hasRows() && (isRetired || host.isRetiredShard.test(shardId));
   }
 

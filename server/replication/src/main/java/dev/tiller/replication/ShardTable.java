@@ -49,11 +49,12 @@ final class ShardTable {
     return new ArrayList<>(shards.values());
   }
 
+  /** Omits a replica without rows whose shard is retired, which no leader would ever fill. */
   List<Replica> listReplicas() {
     List<Replica> replicas = new ArrayList<>();
     for (LocalShard shard : shards.values()) {
       Replica replica = shard.getReplica();
-      if (replica != null) {
+      if (replica != null && !shard.isRetiredWithoutRows()) {
         replicas.add(replica);
       }
     }

@@ -144,6 +144,21 @@ class MissingReplicaTest {
   }
 
   @Test
+  void emptyReplicaIsNotReportedWhileItsShardCountsAsRetired() {
+    cluster.assertStoresConverge();
+    startEmpty(third);
+    cluster.waitUntil(() -> !third.listReplicas().isEmpty());
+    assertThat(getStatus(third, SHARD_ID).range()).isNull();
+
+    third.getManager().setRetiredShards(shardId -> shardId == SHARD_ID);
+    cluster.advanceMs(OBSERVATION_MS);
+    assertThat(third.listReplicas()).isEmpty();
+
+    third.getManager().setRetiredShards(shardId -> false);
+    cluster.assertStoresConverge();
+  }
+
+  @Test
   void formerMemberThatSkipsASplitAfterARestoreDoesNotElectAStaleVoter() {
     cluster.assertStoresConverge();
     Disk backup = second.disk.copyDurableState();

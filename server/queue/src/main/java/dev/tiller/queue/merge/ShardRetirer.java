@@ -17,20 +17,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Handles {@link RetireShard}. A shard is empty if no table has a row, except those that describe
- * the shard itself and the counts of its queues. A new table therefore counts without a change
- * here.
+ * the shard itself, the counts of its queues and their ended leases. A new table therefore counts
+ * without a change here.
  */
 public final class ShardRetirer {
-  private static final Set<Integer> OWN_TABLES =
+  private static final Set<Integer> IGNORED_TABLES =
       Set.of(
           Tables.SHARD,
           Tables.QUEUE,
+          // All queues of the range are deleted, so a merge answers their handles as unknown.
+          Tables.REVOCATION,
           Tables.WATERMARK,
           Tables.TOKEN_ISSUER,
           Tables.EARLIER_WATERMARKS);
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
+  private final Runnable onUnused;
   private boolean isBusy;
 
   /** The scans see every batch up to this one. */
@@ -39,8 +42,9 @@ public final class ShardRetirer {
   /** The call whose scans have found no row, until the next seal decides it. */
   private @Nullable Call scannedCall;
 
-  /** Creates the handler of one shard. */
-  public ShardRetirer(ShardRuntime runtime, ShardMetadata metadata) {
+  /** {@code onUnused} runs whenever the controller reports that the shard has no living queue. */
+  public ShardRetirer(ShardRuntime runtime, ShardMetadata metadata, Runnable onUnused) {
+    this.onUnused = onUnused;
     this.runtime = runtime;
     row = metadata.getRow();
   }
@@ -58,6 +62,7 @@ public final class ShardRetirer {
         || (version != 0 && version <= getLastEndedVersion())) {
       refuseRetirement(call);
     } else if (version == 0) {
+      onUnused.run();
       // The controller repeats this query for a shard that stays, so it writes no log entry.
       scanTables(
           call, streamDataTables().iterator(), () -> call.respond(FinalRows.createAnswer(row)));
@@ -142,7 +147,8 @@ public final class ShardRetirer {
   }
 
   private static IntStream streamDataTables() {
-    return IntStream.rangeClosed(1, RowKey.MAX_TABLE).filter(table -> !OWN_TABLES.contains(table));
+    return IntStream.rangeClosed(1, RowKey.MAX_TABLE)
+        .filter(table -> !IGNORED_TABLES.contains(table));
   }
 
   private static RetireShard getRequest(Call call) {

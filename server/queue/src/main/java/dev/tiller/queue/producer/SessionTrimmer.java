@@ -13,12 +13,16 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import java.util.List;
 
 /** Deletes idle anonymous sessions, one page per commit. */
 public final class SessionTrimmer implements ShardComponent {
   private static final int SCANS_PER_RETENTION_TIME = 4;
+
+  /** The default timeout of a send, after which its retries have ended. */
+  private static final long UNUSED_SHARD_RETENTION_MS = 60_000;
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
@@ -42,11 +46,27 @@ public final class SessionTrimmer implements ShardComponent {
           runtime,
           Tables.ANONYMOUS_SESSION,
           runtime.range,
-          this::trimPage,
+          (rows, continuation) -> trimPage(rows, runtime.timing.sessionRetentionMs(), continuation),
           () -> {
             scanning = false;
             shardRow.setSessionsTrimmedAtMs(nowMs);
           });
+    }
+  }
+
+  /**
+   * Deletes the briefly idle sessions that producers opened for this shard's own queues, all of
+   * which are deleted. Such a session has the start of the range as its route key.
+   */
+  public void trimShardSessions() {
+    if (!scanning) {
+      scanning = true;
+      TableScan.scanTable(
+          runtime,
+          Tables.ANONYMOUS_SESSION,
+          new KeyRange(runtime.range.start(), runtime.range.start() + 1),
+          (rows, continuation) -> trimPage(rows, UNUSED_SHARD_RETENTION_MS, continuation),
+          () -> scanning = false);
     }
   }
 
@@ -59,7 +79,7 @@ public final class SessionTrimmer implements ShardComponent {
     return Response.newBuilder().setFailure(failure);
   }
 
-  /** An earlier leader may have had a shorter retention time. */
+  /** An earlier leader, or a shard without queues, may have had a shorter retention time. */
   private long computeMinIdleMs() {
     long retentionMs = runtime.timing.sessionRetentionMs();
     return shardRow.hasTrimmedSessionUsedAtMs()
@@ -67,10 +87,11 @@ public final class SessionTrimmer implements ShardComponent {
         : retentionMs;
   }
 
-  private void trimPage(List<Row> rows, Runnable continuation) {
+  private void trimPage(List<Row> rows, long retentionMs, Runnable continuation) {
     List<Row> expiredRows =
         rows.stream()
-            .filter(row -> isExpired(RowCodec.parseRow(SessionRow.parser(), row.value())))
+            .filter(
+                row -> isExpired(RowCodec.parseRow(SessionRow.parser(), row.value()), retentionMs))
             .toList();
     DependentTask page = new DependentTask();
     for (Row row : expiredRows) {
@@ -79,7 +100,7 @@ public final class SessionTrimmer implements ShardComponent {
           row.key(),
           new DependentTask(),
           session -> {
-            if (session.row != null && isExpired(session.row)) {
+            if (session.row != null && isExpired(session.row, retentionMs)) {
               shardRow.setTrimmedSessionUsedAtMs(
                   Math.max(
                       shardRow.getTrimmedSessionUsedAtMs(), session.row.getLastUsedTickClockMs()));
@@ -93,8 +114,7 @@ public final class SessionTrimmer implements ShardComponent {
         expiredRows.isEmpty() ? continuation : () -> runtime.store.afterCommit(continuation));
   }
 
-  private boolean isExpired(SessionRow row) {
-    return shardRow.getTickClockMs() - row.getLastUsedTickClockMs()
-        > runtime.timing.sessionRetentionMs();
+  private boolean isExpired(SessionRow row, long retentionMs) {
+    return shardRow.getTickClockMs() - row.getLastUsedTickClockMs() > retentionMs;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
+import dev.tiller.client.Producer;
 import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
@@ -179,6 +180,36 @@ class MergeScenarioTest {
   }
 
   @Test
+  void openLeaseDoesNotDelayTheMerge() {
+    sendAndDeleteName(QUEUE, 1);
+    Delivery delivery = receive(QUEUE).get(0);
+
+    deleteAndAwaitMerge();
+
+    assertThatThrownBy(
+            () -> cluster.awaitResult(client.commit(delivery.lease(), StateChange.KEEP, List.of())))
+        .hasMessageContaining("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void openProducerDelaysTheMergeByAMinuteAndContinues() {
+    // A new client knows of the split, so its session is on the part.
+    Producer producer =
+        cluster.createTokenClient(cluster.createClientThread("producer"), "").openProducer();
+    cluster.awaitResult(producer.send(createMessage(QUEUE, 0)));
+    cluster.awaitResult(admin.deleteQueue(QUEUE));
+    scheduler.runForMs(50_000);
+    assertThat(findShard().startKey()).isEqualTo(RETIRED_KEY);
+
+    scheduler.runForMs(10_000 + MERGE_MS);
+    assertThat(findShard().startKey()).isLessThan(RETIRED_KEY);
+
+    String queue = createQueueInRetiredRange();
+    cluster.awaitResult(producer.send(createMessage(queue, 0)));
+    assertThat(receive(queue)).hasSize(1);
+  }
+
+  @Test
   void producerNameKeepsItsShard() {
     ProducerSession session = cluster.awaitResult(client.openProducer(producerName));
     cluster.awaitResult(admin.deleteQueue(QUEUE));
@@ -284,6 +315,8 @@ class MergeScenarioTest {
         new SimpleMeterRegistry(),
         Map.of(
             "control.planner.merge-delay-ms", "1000",
+            "queue.timing.revocation-retention-ms", "600000",
+            "queue.timing.session-retention-ms", "3600000",
             "control.planner.shards-per-broker", "1",
             "replication.checkpoints.interval-ms", "500"));
   }
