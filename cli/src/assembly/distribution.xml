@@ -18,9 +18,7 @@
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>README.md</include>
         <include>CHANGELOG.md</include>
-        <include>CONTRIBUTING.md</include>
         <include>docs/**</include>
         <include>client/python/pyproject.toml</include>
         <include>client/python/src/tiller/*.*</include>
