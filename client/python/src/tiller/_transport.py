@@ -9,7 +9,7 @@ import ssl
 import sys
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import quote, urlsplit
@@ -39,6 +39,7 @@ MAX_IDLE_S = 30.0
 # Allows a second attempt after a broker that does not answer.
 REQUEST_TIMEOUT_S = 15.0
 MAX_EXCERPT_BYTES = 200
+DELAYED_REPLY_S = 1.0
 # What a status means if a proxy sent it. The proxy may still have forwarded the request.
 PROXY_REFUSAL_CODES: dict[int, ErrorCode] = {
     400: "INVALID_REQUEST",
@@ -93,7 +94,8 @@ class ConnectionPool:
         with suppress(IndexError):
             while True:
                 connection, expiry_time = self._idle.pop()
-                if time.monotonic() < expiry_time and not _is_closed_by_peer(connection):
+                # An idle connection is readable once its peer has closed it.
+                if time.monotonic() < expiry_time and not _wait_until_readable(connection, 0):
                     return connection
                 connection.close()
         return None
@@ -177,10 +179,14 @@ class Transport:
         count: int,
         timeout: float = ATTEMPT_TIMEOUT_S,
         broker_offset: int = 0,
+        on_delay: Callable[[], None] | None = None,
     ) -> JsonObject:
-        """Does `send_batch`, and returns the whole reply."""
+        """Does `send_batch`, and returns the whole reply.
+
+        It calls `on_delay` if no reply begins within DELAYED_REPLY_S.
+        """
         index = (self._pool_index + broker_offset) % self.broker_count
-        reply = self._send_with_failover(index, "POST", path, body, timeout)
+        reply = self._send_with_failover(index, "POST", path, body, timeout, on_delay)
         results = reply.setdefault("results", [])
         if len(results) != count:
             detail = f"the reply has {len(results)} results but the request had {count} operations"
@@ -197,14 +203,20 @@ class Transport:
             pool.close()
 
     def _send_with_failover(
-        self, index: int, method: str, path: str, body: bytes, timeout: float
+        self,
+        index: int,
+        method: str,
+        path: str,
+        body: bytes,
+        timeout: float,
+        on_delay: Callable[[], None] | None = None,
     ) -> JsonObject:
         self._check_process()
         if len(body) > MAX_REQUEST_BYTES:
             detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
             raise NotSentError("TOO_LARGE", detail)
         try:
-            return self._send_to_broker(self._pools[index], method, path, body, timeout)
+            return self._send_to_broker(self._pools[index], method, path, body, timeout, on_delay)
         except TillerError as error:
             self._fail_over(index, error)
             raise
@@ -222,7 +234,13 @@ class Transport:
             self._pool_index = (index + 1) % len(self._pools)
 
     def _send_to_broker(
-        self, pool: ConnectionPool, method: str, path: str, body: bytes, timeout: float
+        self,
+        pool: ConnectionPool,
+        method: str,
+        path: str,
+        body: bytes,
+        timeout: float,
+        on_delay: Callable[[], None] | None,
     ) -> JsonObject:
         connection = pool.acquire_connection(timeout)
         # Another greenlet can fork while this one acquires the connection.
@@ -231,6 +249,8 @@ class Transport:
         try:
             with disconnect_at_fork(connection.sock), connection.sock.makefile("rb") as stream:
                 connection.send(encode_request(method, pool.path_prefix + path, headers, body))
+                if on_delay and not _wait_until_readable(connection, DELAYED_REPLY_S):
+                    on_delay()
                 response = read_response(stream)
         except (OSError, HTTPException) as error:
             connection.close()
@@ -252,12 +272,12 @@ def _format_authority(host: str, port: int | None) -> str:
     return name if port is None else f"{name}:{port}"
 
 
-def _is_closed_by_peer(connection: HTTPConnection) -> bool:
+def _wait_until_readable(connection: HTTPConnection, timeout: float) -> bool:
     if sys.platform == "win32":
-        return bool(select.select([connection.sock], [], [], 0)[0])
+        return bool(select.select([connection.sock], [], [], timeout)[0])
     poller = select.poll()
     poller.register(connection.sock, select.POLLIN)
-    return bool(poller.poll(0))
+    return bool(poller.poll(1000 * timeout))
 
 
 def _parse_reply(url: str, status: int, content: bytes) -> JsonObject:

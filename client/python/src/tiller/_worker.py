@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -13,7 +13,7 @@ from ._closeable import Closeable
 from ._commits import CommitBatcher
 from ._event_loop import join_thread
 from ._messages import JsonObject, encode_json
-from ._next_receive import NextReceive, Received
+from ._next_receive import NO_DELIVERIES, NextReceive, Received
 from ._renewer import LeaseRenewer
 from ._retry import retry_request
 from ._run import Run, RunOptions, RunServices
@@ -85,9 +85,11 @@ class Worker(Closeable):
     def _receive_until_stopped(self) -> None:
         while slot_count := self._wait_for_slots():
             try:
-                received = self._receive_deliveries(slot_count)
-                while next_receive := self._process_deliveries(received):
-                    received = next_receive.await_deliveries()
+                received: Received | None = self._receive_deliveries(slot_count)
+                while received and received.deliveries:
+                    received = self._process_deliveries(received)
+                if not received:
+                    return
             except BaseException as error:
                 if not self._stopping.is_set():
                     self._options.report_error(error, None)
@@ -96,30 +98,54 @@ class Worker(Closeable):
         self._close_services()
         self._on_closed(self)
 
-    def _process_deliveries(self, received: Received) -> NextReceive | None:
-        """Starts the runs, and returns the receive that will share their commit's request."""
-        deliveries = received.deliveries
-        if not deliveries:
-            return None
-        if deliveries[0].get("isolated"):
+    def _process_deliveries(self, received: Received) -> Received | None:
+        """Returns the deliveries of a commit's request, or None if this receiver was replaced."""
+        first = received.deliveries[0]
+        if first.get("isolated"):
             # A crash during this last attempt must be the fault of its own message. Its lease is
             # not renewed during the first pause, so a crash then counts no attempt.
-            timeout = min(MAX_ISOLATION_PAUSE_S, deliveries[0]["lease_ms"] / 1000 / 2)
+            timeout = min(MAX_ISOLATION_PAUSE_S, first["lease_ms"] / 1000 / 2)
             self._wait_until(lambda: self._run_count == 0, timeout)
-            self._start_runs(received, None)
+            self._start_runs(self._create_runs(received))
             self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
-            return None
-        next_receive = self._plan_next_receive()
-        self._start_runs(received, next_receive)
-        return next_receive
+            return NO_DELIVERIES
+        runs = list(self._create_runs(received))
+        if self._concurrency > 1 or len(runs) > 1:
+            # With more handlers, commits share requests, and overlap the receives.
+            self._start_runs(runs)
+            return NO_DELIVERIES
+        return self._execute_only_run(runs[0])
 
-    def _plan_next_receive(self) -> NextReceive | None:
-        """With more handlers, commits already share requests, and overlap the receives."""
+    def _execute_only_run(self, run: Run) -> Received | None:
+        """Calls the handlers on the receiver thread, which saves two thread switches."""
         self._wait_until(lambda: True)
-        if self._concurrency > 1 or self._run_count > 1:
-            return None
-        body = self._create_receive_body(1) | {"queue": self._options.queue}
-        return NextReceive(self._transport, self._services.batcher, body, self._release_deliveries)
+        next_receive = None
+        if self._run_count <= 1:
+            body = self._create_receive_body(1) | {"queue": self._options.queue, "wait_ms": 0}
+            next_receive = NextReceive(
+                self._transport,
+                self._services.batcher,
+                body,
+                self._replace_receiver,
+                self._release_deliveries,
+            )
+        self._count_started_run()
+        future = self._handle_run(run, next_receive)
+        if future and not future.done():
+            future.add_done_callback(partial(self._on_commit_attempted, run))
+        else:
+            # Retries and listeners may block.
+            self._pool.submit_task(partial(self._end_run, run))
+        if not next_receive:
+            return NO_DELIVERIES
+        return None if next_receive.is_receiver_replaced else next_receive.received
+
+    def _replace_receiver(self) -> bool:
+        """Lets another thread receive while this one waits for a slow commit."""
+        with suppress(RuntimeError, MemoryError):
+            self._thread = start_thread("receiver", self._receive_until_stopped)
+            return True
+        return False
 
     def _wait_for_slots(self) -> int:
         """Returns how many runs may start, or 0 once the worker is stopping."""
@@ -168,20 +194,30 @@ class Worker(Closeable):
             lease = self._renewer.add_lease(members[0], received.request_time)
             yield Run(members, lease, self._options, self._services)
 
-    def _start_runs(self, received: Received, next_receive: NextReceive | None) -> None:
-        for run in self._create_runs(received):
-            self._pool.submit_task(partial(self._execute_run, run, next_receive))
-            next_receive = None
-            self._handling_count += 1
-            self._run_count += 1
+    def _start_runs(self, runs: Iterable[Run]) -> None:
+        for run in runs:
+            self._pool.submit_task(partial(self._execute_run, run))
+            self._count_started_run()
+
+    def _count_started_run(self) -> None:
+        self._handling_count += 1
+        self._run_count += 1
 
     def _release_deliveries(self, received: Received) -> None:
         for run in self._create_runs(received):
             run.end_lease()
             self._renewer.remove_lease(run.lease)
 
-    def _execute_run(self, run: Run, next_receive: NextReceive | None) -> None:
-        cost = future = None
+    def _execute_run(self, run: Run) -> None:
+        # A thread per pending commit would spend most of its time contending for the GIL.
+        if future := self._handle_run(run, None):
+            future.add_done_callback(partial(self._on_commit_attempted, run))
+        else:
+            self._end_run(run)
+
+    def _handle_run(self, run: Run, next_receive: NextReceive | None) -> Future[None] | None:
+        """Calls the handlers, and returns the first attempt of their commit if it has started."""
+        cost = None
         try:
             try:
                 cost = run.call_handlers(self._stopping)
@@ -189,18 +225,11 @@ class Worker(Closeable):
                 self._events.put(partial(self._on_handlers_ended, cost))
             # A commit with outputs takes longer than a receive, so it is better left to overlap.
             if next_receive and not run.has_outputs() and not self._stopping.is_set():
-                future = run.start_commit(next_receive.send_commit)
-            else:
-                future = run.start_commit(self._services.batcher.submit_commit)
+                return run.start_commit(next_receive.send_commit)
+            return run.start_commit(self._services.batcher.submit_commit)
         except BaseException as error:
             self._options.report_error(error, None)
-        if next_receive:
-            next_receive.close()
-        # A thread per pending commit would spend most of its time contending for the GIL.
-        if future:
-            future.add_done_callback(partial(self._on_commit_attempted, run))
-        else:
-            self._end_run(run)
+            return None
 
     def _on_commit_attempted(self, run: Run, future: Future[None]) -> None:
         if future.exception():
@@ -231,6 +260,8 @@ class Worker(Closeable):
     def _finish_closing(self, deadline: float) -> None:
         if self._transport.is_inherited():
             return
-        join_thread(self._thread, deadline)
+        joined_thread = None
+        while joined_thread is not self._thread:
+            join_thread(joined_thread := self._thread, deadline)
         self._aborted.set()
         self._renewer.close()
