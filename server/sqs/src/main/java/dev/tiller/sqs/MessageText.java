@@ -1,5 +1,7 @@
 package dev.tiller.sqs;
 
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -7,6 +9,10 @@ import java.util.UUID;
 
 /** The characters, digests and IDs of SQS messages. */
 final class MessageText {
+  /** Cloning is faster than a lookup among the security providers. */
+  private static final Map<String, MessageDigest> PROTOTYPES =
+      Map.of("MD5", lookUpDigest("MD5"), "SHA-256", lookUpDigest("SHA-256"));
+
   private MessageText() {}
 
   /** Refuses the characters that XML lacks, as SQS does. {@code text} is valid UTF-8. */
@@ -24,6 +30,14 @@ final class MessageText {
   }
 
   static MessageDigest createDigest(String algorithm) {
+    try {
+      return (MessageDigest) requireNonNull(PROTOTYPES.get(algorithm)).clone();
+    } catch (CloneNotSupportedException exception) {
+      return lookUpDigest(algorithm);
+    }
+  }
+
+  private static MessageDigest lookUpDigest(String algorithm) {
     try {
       return MessageDigest.getInstance(algorithm);
     } catch (NoSuchAlgorithmException exception) {

@@ -141,7 +141,7 @@ final class SendEntry {
       headers.put(TRACE_HEADER, system.getString(TRACE_ATTRIBUTE));
       digests.put("MD5OfMessageSystemAttributes", system.computeMd5());
     }
-    return attributes.countBytes();
+    return attributes.isEmpty() ? 0 : attributes.countBytes();
   }
 
   /** With the digests, a caller that reuses an invocation ID for other content loses nothing. */

@@ -92,8 +92,8 @@ final class Scenarios {
         new DeliveryRateScenario(),
         new SqsBatchScenario(),
         new BackupScenario(),
-        new RestoreScenario(100, 15_000_000),
-        new RestoreScenario(2000, 2_000_000),
+        new RestoreScenario(100, 15_000_000, /* hasDistinctKeys= */ false),
+        new RestoreScenario(2000, 2_000_000, /* hasDistinctKeys= */ true),
         new ControllerOutageScenario(),
         new FleetFaultsScenario());
   }

@@ -1,5 +1,8 @@
 package dev.tiller.verifier.scenario.features;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import dev.tiller.localcluster.Directories;
 import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.BackupProgress;
 import dev.tiller.localcluster.LocalCluster;
@@ -12,7 +15,10 @@ import dev.tiller.verifier.scenario.scale.PeakSearch;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.io.IOException;
 
-/** Measures the main job at 60% of its peak, without and with a backup of a standing backlog. */
+/**
+ * Measures the main job at 60% of its peak, without and with a backup of a standing backlog, half of
+ * which is in tails. The backup goes to {@code java.io.tmpdir}, which can be another device.
+ */
 public final class BackupScenario implements Scenario {
   private static final int BACKLOG_MESSAGE_COUNT = 2_500_000;
   private static final int BACKLOG_BODY_BYTES = 4000;
@@ -33,7 +39,8 @@ public final class BackupScenario implements Scenario {
 
   @Override
   public void run(ScenarioContext context, ScenarioReport report) throws IOException {
-    try (LocalCluster cluster = context.startCluster(3);
+    Path backupDirectory = Files.createTempDirectory("tiller-backup-");
+    try (LocalCluster cluster = context.startLargeHeapCluster(3);
         ClosedLoopLoad backlog = new ClosedLoopLoad(cluster)) {
       double sendsPerSecond =
           PEAK_FRACTION
@@ -41,7 +48,9 @@ public final class BackupScenario implements Scenario {
                   .findPeak(new WorkloadBuilder("peak"))
                   .commitsPerS()
               / 2;
-      backlog.saveBacklog(context.applyScale(BACKLOG_MESSAGE_COUNT), BACKLOG_BODY_BYTES);
+      int messageCount = context.applyScale(BACKLOG_MESSAGE_COUNT / 2);
+      backlog.saveBacklog(messageCount, BACKLOG_BODY_BYTES, ClosedLoopLoad.FEW_KEYS);
+      backlog.saveBacklog(messageCount, BACKLOG_BODY_BYTES, messageCount);
       LoadResult baseline =
           report.expectVerified(
               context.runLoad(
@@ -60,7 +69,7 @@ public final class BackupScenario implements Scenario {
             backlog
                 .getAdmin()
                 .createBackup(
-                    BackupLocation.ofDirectory(cluster.getDirectory().resolve("backup").toString()),
+                    BackupLocation.ofDirectory(backupDirectory.toString()),
                     0,
                     progress -> {})
                 .join();
@@ -69,6 +78,8 @@ public final class BackupScenario implements Scenario {
         report.addFigure("backup.size_gb", backup.copiedBytes() / 1e9);
         report.expectP99AtMost(report.expectVerified(run.finishAndVerify()), 2 * baselineP99Ms);
       }
+    } finally {
+      Directories.deleteRecursively(backupDirectory);
     }
   }
 }

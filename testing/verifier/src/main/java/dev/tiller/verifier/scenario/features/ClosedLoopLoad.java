@@ -26,10 +26,12 @@ import java.util.stream.Stream;
 final class ClosedLoopLoad implements AutoCloseable {
   static final int BODY_BYTES = 1024;
 
+  /** A backlog on this many keys is stored by key, and one on distinct keys in tails. */
+  static final int FEW_KEYS = 10_000;
+
   private static final int CLIENT_COUNT = 4;
   private static final int CONCURRENCY_PER_CLIENT = 2048;
   private static final int MAX_UNCOMMITTED_COUNT = 20_000;
-  private static final int BACKLOG_KEY_COUNT = 10_000;
   private static final int EXPECTED_SENDS_PER_SECOND = 100_000;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -120,14 +122,14 @@ final class ClosedLoopLoad implements AutoCloseable {
   }
 
   /** Saves {@code messageCount} messages that no worker consumes, and returns their queue. */
-  String saveBacklog(int messageCount, int bodyBytes) {
+  String saveBacklog(int messageCount, int bodyBytes, int keyCount) {
     String queue = createQueue();
     byte[] body = createBody(bodyBytes);
     measureRate(
         messageCount,
         0,
         (client, producer, index) ->
-            producer.send(queue, "key-" + index % BACKLOG_KEY_COUNT, body));
+            producer.send(queue, "key-" + index % keyCount, body));
     return queue;
   }
 

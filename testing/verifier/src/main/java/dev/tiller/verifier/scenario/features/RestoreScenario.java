@@ -29,8 +29,10 @@ public final class RestoreScenario implements Scenario {
 
   private final int bodyBytes;
   private final int messageCount;
+  private final int keyCount;
 
-  public RestoreScenario(int bodyBytes, int messageCount) {
+  public RestoreScenario(int bodyBytes, int messageCount, boolean hasDistinctKeys) {
+    keyCount = hasDistinctKeys ? messageCount : ClosedLoopLoad.FEW_KEYS;
     this.bodyBytes = bodyBytes;
     this.messageCount = messageCount;
   }
@@ -56,7 +58,7 @@ public final class RestoreScenario implements Scenario {
       long sizeBytes;
       try (LocalCluster cluster = context.startCluster(1);
           ClosedLoopLoad load = new ClosedLoopLoad(cluster)) {
-        queue = load.saveBacklog(expectedCount, bodyBytes);
+        queue = load.saveBacklog(expectedCount, bodyBytes, keyCount);
         sizeBytes =
             load.getAdmin().createBackup(location, 1L << 31, progress -> {}).join().copiedBytes();
       }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Alternates commits that have three outputs with commits that send to a topic of three queues. */
 public final class TopicScenario implements Scenario {
   private static final int SEND_COUNT = 400_000;
-  private static final int ROUND_COUNT = 3;
+  private static final int ROUND_COUNT = 4;
   private static final int SUBSCRIBER_COUNT = 3;
   private static final int KEY_COUNT = 100_000;
   private static final String TOPIC = "events";
@@ -59,8 +59,11 @@ public final class TopicScenario implements Scenario {
       measureRate(load, input, sendCount, true);
       RateComparison rates = new RateComparison(report, "topic");
       for (int round = 0; round < ROUND_COUNT; round++) {
-        rates.addRound(
-            measureRate(load, input, sendCount, false), measureRate(load, input, sendCount, true));
+        // The rates drift over a run, so the two take turns at being first.
+        boolean isTopicFirst = round % 2 == 1;
+        double firstRate = measureRate(load, input, sendCount, isTopicFirst);
+        double secondRate = measureRate(load, input, sendCount, !isTopicFirst);
+        rates.addRound(isTopicFirst ? secondRate : firstRate, isTopicFirst ? firstRate : secondRate);
       }
       subscribers.forEach(queue -> load.verifyCounts(queue, 2L * (ROUND_COUNT + 1) * sendCount));
       rates.expectMedianRatio(0.95);
