@@ -63,7 +63,7 @@ public final class NettyTransport implements Network, AutoCloseable {
         new TimeSlicedLoopGroup(
             loopCount,
             new DefaultThreadFactory(threadName, true),
-            NioIoHandler.newFactory(SelectorProvider.provider(), IterationPacer::new));
+            NioIoHandler.newFactory(SelectorProvider.provider(), IterationPacer.createFactory()));
     group.forEach(loop -> loops.add(new NettyEventLoop((TimeSlicedLoop) loop, errorHandler)));
     resolver = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-dns", true));
     hosts = new HostResolver(resolver, Addresses::resolve);
