@@ -1,5 +1,7 @@
 package dev.tiller.storage.checkpoint;
 
+import java.nio.ByteBuffer;
+import org.rocksdb.DirectSlice;
 import static dev.tiller.storage.checkpoint.RocksDbErrors.translateException;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +31,24 @@ final class TableFileBatch implements BulkBatch {
   /** A row that stands for {@code sizeBytes} of the file in the {@link SizeSample}. */
   private record SampledRow(ByteString key, int sizeBytes) {}
 
+  /** The binding's other overloads call back into the JVM several times per row. */
+  private static final class ReusableSlice {
+    static final int CAPACITY_BYTES = 4096;
+
+    final ByteBuffer buffer = ByteBuffer.allocateDirect(CAPACITY_BYTES);
+    final DirectSlice slice = new DirectSlice(buffer, 0);
+    private int length;
+
+    DirectSlice copyFrom(ByteString bytes) {
+      bytes.copyTo(buffer.clear());
+      if (length != bytes.size()) {
+        length = bytes.size();
+        slice.setLength(length);
+      }
+      return slice;
+    }
+  }
+
   private static final String SUBDIRECTORY = "bulk";
   private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
@@ -36,6 +56,8 @@ final class TableFileBatch implements BulkBatch {
   private final Options options;
   private final EnvOptions fileOptions = new EnvOptions().setBytesPerSync(SYNC_INTERVAL_BYTES);
   private final SstFileWriter writer;
+  private final ReusableSlice keySlice = new ReusableSlice();
+  private final ReusableSlice valueSlice = new ReusableSlice();
   private final Consumer<TableFileBatch> ingestion;
   private final List<SampledRow> sampledRows = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom();
@@ -45,6 +67,8 @@ final class TableFileBatch implements BulkBatch {
       Path storeDirectory, RocksDbOptions storeOptions, Consumer<TableFileBatch> ingestion) {
     file = storeDirectory.resolve(SUBDIRECTORY).resolve(UUID.randomUUID() + ".sst");
     options = new Options(storeOptions.getOptions());
+    // The file has no tombstones to count.
+    options.setTablePropertiesCollectorFactory(List.of());
     this.ingestion = ingestion;
     writer = new SstFileWriter(fileOptions, options);
   }
@@ -72,24 +96,27 @@ final class TableFileBatch implements BulkBatch {
 
   @Override
   public void put(ByteString key, ByteString value) {
-    byte[] keyBytes = key.toByteArray();
     try {
       if (!isOpen) {
         Files.createDirectories(file.getParent());
         writer.open(file.toString());
         isOpen = true;
       }
-      writer.put(keyBytes, value.toByteArray());
+      if (Math.max(key.size(), value.size()) <= ReusableSlice.CAPACITY_BYTES) {
+        writer.put(keySlice.copyFrom(key), valueSlice.copyFrom(value));
+      } else {
+        writer.put(key.toByteArray(), value.toByteArray());
+      }
     } catch (RocksDBException e) {
       throw translateException("cannot write " + file, e);
     } catch (IOException e) {
       throw new StorageException("cannot create " + file, e);
     }
-    int sizeBytes = keyBytes.length + value.size();
+    int sizeBytes = key.size() + value.size();
     if (random.nextInt(SizeSample.MIN_INTERVAL_BYTES) < sizeBytes) {
       sampledRows.add(
           new SampledRow(
-              ByteString.copyFrom(keyBytes), Math.max(sizeBytes, SizeSample.MIN_INTERVAL_BYTES)));
+              ByteString.copyFrom(key.toByteArray()), Math.max(sizeBytes, SizeSample.MIN_INTERVAL_BYTES)));
     }
   }
 
@@ -110,6 +137,8 @@ final class TableFileBatch implements BulkBatch {
   @Override
   public void close() {
     writer.close();
+    keySlice.slice.close();
+    valueSlice.slice.close();
     fileOptions.close();
     options.close();
     try {
