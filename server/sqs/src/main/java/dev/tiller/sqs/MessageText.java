@@ -1,10 +1,11 @@
 package dev.tiller.sqs;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.UUID;
 
 /** The characters, digests and IDs of SQS messages. */

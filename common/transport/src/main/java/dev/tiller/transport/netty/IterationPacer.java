@@ -1,20 +1,21 @@
 package dev.tiller.transport.netty;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.SelectStrategy;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.util.IntSupplier;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Gives the iterations of a busy loop a minimum duration, as interrupt moderation does for a
  * network card. A loop that reacts to every packet spends most of its time on wake-ups and small
  * writes; one that sleeps briefly handles the same input in batches. The duration grows with the
- * loop's CPU utilization. It is zero for a lightly loaded loop, and for one whose siblings are idle:
- * the process then has CPU time to spare, and the delay would only slow its callers. See {@code journal/loop-pacing.md}.
+ * loop's CPU utilization. It is zero for a lightly loaded loop, and for one whose siblings are
+ * idle: the process then has CPU time to spare, and the delay would only slow its callers. See
+ * {@code journal/loop-pacing.md}.
  */
 final class IterationPacer implements SelectStrategy {
   private static final long SAMPLE_NANOS = 20_000_000;

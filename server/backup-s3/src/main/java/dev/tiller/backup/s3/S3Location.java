@@ -16,6 +16,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** Stores backups under a prefix of a bucket. The client retries requests that fail transiently. */
@@ -83,6 +84,8 @@ final class S3Location implements BackupLocation {
       return request.get();
     } catch (NoSuchKeyException e) {
       throw new NoSuchFileException(toString(), null, e.getMessage());
+    } catch (NoSuchBucketException e) {
+      throw new IOException(this + ": the bucket does not exist", e);
     } catch (SdkException e) {
       throw new IOException(this + ": " + e.getMessage(), e);
     }

@@ -5,6 +5,7 @@ import dev.tiller.controller.RefusalException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import java.io.IOException;
 import java.util.concurrent.CompletionException;
 
 /** Converts the exceptions of blocking tasks to failures that clients do not retry. */
@@ -18,6 +19,10 @@ public final class BackupFailures {
     }
     if (exception instanceof RefusalException refusal) {
       return refusal.getFailure();
+    }
+    // The message of a subclass, such as NoSuchFileException, may be only a path.
+    if (exception.getClass() == IOException.class) {
+      return Failures.create(FailureCode.CONFLICT, String.valueOf(exception.getMessage()));
     }
     return exception instanceof InvalidBackupException
             || exception instanceof IllegalArgumentException

@@ -44,7 +44,7 @@ final class NameLifecycle {
       String cause =
           row != null && previousEpoch < row.getEpoch() && isFirstEpochEstimated(row)
               ? "the name was deleted since, or release 0.1.0 did not record that it was not"
-              : "the name was deleted or reset since";
+              : "the name was deleted or reset since, or the cluster was restored";
       return Failures.create(
           FailureCode.SESSION_EXPIRED,
           ("producer \"%s\" has no record of previous_epoch %d: %s."

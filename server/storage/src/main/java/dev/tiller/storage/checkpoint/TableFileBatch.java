@@ -1,13 +1,12 @@
 package dev.tiller.storage.checkpoint;
 
-import java.nio.ByteBuffer;
-import org.rocksdb.DirectSlice;
 import static dev.tiller.storage.checkpoint.RocksDbErrors.translateException;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.FileTrees;
 import dev.tiller.storage.StorageException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.rocksdb.DirectSlice;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -116,7 +116,8 @@ final class TableFileBatch implements BulkBatch {
     if (random.nextInt(SizeSample.MIN_INTERVAL_BYTES) < sizeBytes) {
       sampledRows.add(
           new SampledRow(
-              ByteString.copyFrom(key.toByteArray()), Math.max(sizeBytes, SizeSample.MIN_INTERVAL_BYTES)));
+              ByteString.copyFrom(key.toByteArray()),
+              Math.max(sizeBytes, SizeSample.MIN_INTERVAL_BYTES)));
     }
   }
 

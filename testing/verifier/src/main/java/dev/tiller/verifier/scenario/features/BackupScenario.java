@@ -1,10 +1,8 @@
 package dev.tiller.verifier.scenario.features;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import dev.tiller.localcluster.Directories;
 import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.BackupProgress;
+import dev.tiller.localcluster.Directories;
 import dev.tiller.localcluster.LocalCluster;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;
@@ -14,10 +12,12 @@ import dev.tiller.verifier.scenario.ScenarioReport;
 import dev.tiller.verifier.scenario.scale.PeakSearch;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
- * Measures the main job at 60% of its peak, without and with a backup of a standing backlog, half of
- * which is in tails. The backup goes to {@code java.io.tmpdir}, which can be another device.
+ * Measures the main job at 60% of its peak, without and with a backup of a standing backlog, half
+ * of which is in tails. The backup goes to {@code java.io.tmpdir}, which can be another device.
  */
 public final class BackupScenario implements Scenario {
   private static final int BACKLOG_MESSAGE_COUNT = 2_500_000;
@@ -69,9 +69,7 @@ public final class BackupScenario implements Scenario {
             backlog
                 .getAdmin()
                 .createBackup(
-                    BackupLocation.ofDirectory(backupDirectory.toString()),
-                    0,
-                    progress -> {})
+                    BackupLocation.ofDirectory(backupDirectory.toString()), 0, progress -> {})
                 .join();
         run.stopSending();
         report.addFigure("backup.duration_s", (System.nanoTime() - startNs) / 1e9);

@@ -128,8 +128,7 @@ final class ClosedLoopLoad implements AutoCloseable {
     measureRate(
         messageCount,
         0,
-        (client, producer, index) ->
-            producer.send(queue, "key-" + index % keyCount, body));
+        (client, producer, index) -> producer.send(queue, "key-" + index % keyCount, body));
     return queue;
   }
 

@@ -35,7 +35,9 @@ public final class IdempotentSendScenario implements Scenario {
   public void run(ScenarioContext context, ScenarioReport report) throws IOException {
     int sendCount = context.applyScale(RECORD_COUNT / ROUND_COUNT);
     // This shortens the waits for empty buffers. Under load, the log starts checkpoints sooner.
-    try (LocalCluster cluster = context.startCluster(3, broker -> broker.putSetting("replication.checkpoints.interval-ms", "6000"));
+    try (LocalCluster cluster =
+            context.startCluster(
+                3, broker -> broker.putSetting("replication.checkpoints.interval-ms", "6000"));
         BrokerProbe probe = new BrokerProbe(cluster);
         ClosedLoopLoad load = new ClosedLoopLoad(cluster)) {
       String queue = load.createQueue();

@@ -63,7 +63,8 @@ public final class TopicScenario implements Scenario {
         boolean isTopicFirst = round % 2 == 1;
         double firstRate = measureRate(load, input, sendCount, isTopicFirst);
         double secondRate = measureRate(load, input, sendCount, !isTopicFirst);
-        rates.addRound(isTopicFirst ? secondRate : firstRate, isTopicFirst ? firstRate : secondRate);
+        rates.addRound(
+            isTopicFirst ? secondRate : firstRate, isTopicFirst ? firstRate : secondRate);
       }
       subscribers.forEach(queue -> load.verifyCounts(queue, 2L * (ROUND_COUNT + 1) * sendCount));
       rates.expectMedianRatio(0.95);
