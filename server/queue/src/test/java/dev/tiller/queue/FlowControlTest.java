@@ -187,33 +187,62 @@ class FlowControlTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0.3, 1", "3000, 1.5, 2.5"})
+  @CsvSource({"500, 0.5, 0.9", "3000, 1.2, 2.5"})
   void saturatedLoopStoresMoreThanItDeliversOnlyBehindAnOldTail(
       long tailAgeMs, double minRatio, double maxRatio) {
+    createTail(tailAgeMs);
+    cluster.loop.setPollDelayMs(5);
+
+    assertThat(measureSendsPerCommit(400)).isBetween(minRatio, maxRatio);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 0, 0.3", "3000, 0.5, 2"})
+  void writePressureSlowsSendsAndDeliveriesAlikeOnlyBehindAnOldTail(
+      long tailAgeMs, double minRatio, double maxRatio) {
+    createTail(tailAgeMs);
+    cluster.getShard(DISPATCH).store.setWritePressure(0.6);
+
+    assertThat(measureSendsPerCommit(200, createMessage(AUDIT, "output", "x")))
+        .isBetween(minRatio, maxRatio);
+  }
+
+  @Test
+  void saturatedOutputQueueDoesNotSlowSendsBehindAnOldTail() {
+    createTail(3000);
+    cluster.getShard(BILLING).store.setWritePressure(0.55);
+
+    assertThat(measureSendsPerCommit(1000, createOutputs(1))).isGreaterThan(1.5);
+  }
+
+  private void createTail(long ageMs) {
     cluster.sendToKeys(DISPATCH, "early", 300, 0);
     cluster.loop.advanceMs(TestCluster.TIMING.tickMs());
     cluster.sendToKeys(DISPATCH, "tail", 3000, 0);
-    cluster.loop.advanceMs(tailAgeMs);
-    cluster.loop.setPollDelayMs(5);
+    cluster.loop.advanceMs(ageMs);
+  }
+
+  /** Offers three sends per commit in the second half, and returns how many are stored. */
+  private double measureSendsPerCommit(int maxCommitCount, OutgoingMessage... outputs) {
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 10);
     TestProducer producer = cluster.openProducer(DISPATCH);
     List<RecordingCall> sends = new ArrayList<>();
-    for (int sequence = 1; sequence <= 3000; sequence++) {
-      sends.add(producer.send(sequence, createMessage(DISPATCH, "k" + sequence, "x")));
-    }
-
+    int warmupCount = maxCommitCount / 2;
     int commitCount = 0;
-    while (commitCount < 500) {
+    while (commitCount < maxCommitCount) {
       for (Grant grant : worker.takeGrants()) {
-        worker.commit(grant);
+        worker.commit(grant, outputs);
         worker.addCredit(1);
         commitCount++;
+        while (sends.size() < 3 * (commitCount - warmupCount)) {
+          int sequence = sends.size() + 1;
+          sends.add(producer.send(sequence, createMessage(DISPATCH, "k" + sequence, "x")));
+        }
       }
       cluster.loop.advanceMs(5);
     }
-
-    assertThat((double) sends.stream().filter(RecordingCall::isEnded).count() / commitCount)
-        .isBetween(minRatio, maxRatio);
+    return sends.stream().filter(RecordingCall::isEnded).count()
+        / (double) (commitCount - warmupCount);
   }
 
   /** Sends about 50 rounds of messages, waits 400 ms, and returns the last send. */

@@ -4,7 +4,6 @@ import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
-import dev.tiller.queue.flow.BacklogState;
 import dev.tiller.queue.flow.TokenBucket;
 import dev.tiller.queue.lease.IsolatedAttempts;
 import dev.tiller.queue.lease.LeaseTable;
@@ -28,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
   private static final int MAX_STEPS_PER_TASK = 512;
   private static final long BACK_PRESSURE_POLL_MS = 2;
-
-  /** An overload alone builds no tail this old, because it limits the sends from its start. */
-  private static final long STANDING_TAIL_AGE_MS = 3000;
 
   private final ShardRuntime runtime;
   private final KeyTable keys;
@@ -227,27 +223,8 @@ final class Dispatcher {
   }
 
   private void reportDelayedGrant(QueueSubscribers subscribers) {
-    runtime.flows.onGrantDelayed(subscribers.queue.queueId, () -> getBacklogState(subscribers));
-  }
-
-  private BacklogState getBacklogState(QueueSubscribers subscribers) {
-    if (!isWaitingForBroker(subscribers)) {
-      return BacklogState.NOT_WAITING_FOR_BROKER;
-    }
-    return subscribers.queue.getTailAgeMs(runtime.loop.getWallClockMs()) < STANDING_TAIL_AGE_MS
-        ? BacklogState.RECENT
-        : BacklogState.STANDING;
-  }
-
-  /** Returns whether a queue has ready keys that do not merely wait for slow or absent workers. */
-  private boolean isWaitingForBroker(QueueSubscribers subscribers) {
-    if (subscribers.queue.getReadyKeyCount() == 0) {
-      return false;
-    }
-    return subscribers.availableAttachments.isEmpty()
-        ? runtime.flows.isLeaseDelayedByLoop(
-            subscribers.leaseDuration.getDurationNanos(runtime.loop))
-        : subscribers.awaitingTurn || !loader.canStartLoad(subscribers);
+    runtime.flows.onGrantDelayed(
+        subscribers.queue.queueId, new QueueBacklog(runtime, loader, subscribers));
   }
 
   private void retryPacedQueues() {

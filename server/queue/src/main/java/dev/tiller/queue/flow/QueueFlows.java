@@ -3,7 +3,7 @@ package dev.tiller.queue.flow;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.EventLoop;
 import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The flows of one queue on one shard, and the pressures that limit each. Owned by its loop. */
 final class QueueFlows {
@@ -15,6 +15,9 @@ final class QueueFlows {
 
   /** Write pressure slows ordinary deliveries only once it has nearly stopped the sends. */
   private static final double DELIVERY_PRESSURE_OFFSET = 0.5;
+
+  /** Lets a queue with a standing backlog store two messages for each that it delivers. */
+  private static final int STANDING_QUOTA_FACTOR = 3;
 
   /** The sends of producers. */
   final TokenBucket sends;
@@ -38,30 +41,45 @@ final class QueueFlows {
 
   boolean hasOutputs;
 
-  Supplier<BacklogState> backlogState = () -> BacklogState.NOT_WAITING_FOR_BROKER;
+  /** Null until a grant has to wait. */
+  private @Nullable Backlog backlog;
+
+  /** The result of {@link Backlog#isStanding} at the last tick. */
+  private boolean hasStandingBacklog;
 
   QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
     this.store = store;
     remotePressure = new MeanPressure(loop);
     outputPressure = new MeanPressure(loop);
-    deliveries = new TokenBucket(scheduler, TokenBucket.Role.FINISHING, this::getDeliveryPressure);
+    deliveries = new TokenBucket(scheduler, this::getDeliveryRole, this::getDeliveryPressure);
     // Arrivals ignore the output pressure, which would sustain itself in a cycle of queues.
     arrivals =
         new TokenBucket(
             scheduler,
-            TokenBucket.Role.FINISHING,
+            () -> TokenBucket.Role.FINISHING,
             store::getWritePressure,
             deliveries.createQuotaSource(this::getArrivalQuotaFactor));
     sends =
         new TokenBucket(
             scheduler,
-            TokenBucket.Role.ADMITTING,
+            () -> TokenBucket.Role.ADMITTING,
             this::getSendPressure,
-            deliveries.createQuotaSource(() -> backlogState.get().quotaFactor));
+            deliveries.createQuotaSource(this::getQuotaFactor));
   }
 
   List<TokenBucket> listFlows() {
     return List.of(sends, arrivals, deliveries);
+  }
+
+  void setBacklog(Backlog backlog) {
+    if (this.backlog == null) {
+      hasStandingBacklog = backlog.isStanding();
+    }
+    this.backlog = backlog;
+  }
+
+  void onTick() {
+    hasStandingBacklog = backlog != null && backlog.isStanding();
   }
 
   /** Returns whether a new instance can replace this one. */
@@ -69,27 +87,48 @@ final class QueueFlows {
     return sends.isIdle()
         && arrivals.isIdle()
         && deliveries.isIdle()
-        && backlogState.get() == BacklogState.NOT_WAITING_FOR_BROKER
+        && !isWaitingForBroker()
         && remotePressure.getPressure() == 0
         && outputPressure.getPressure() == 0;
+  }
+
+  private boolean isWaitingForBroker() {
+    return backlog != null && backlog.isWaitingForBroker();
+  }
+
+  /** Returns the tokens that the sends get for each one that the deliveries use. */
+  private double getQuotaFactor() {
+    if (!isWaitingForBroker()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return hasStandingBacklog ? STANDING_QUOTA_FACTOR : 1;
   }
 
   /** In a cycle of queues, deliveries that wait for their outputs' arrivals must not slow those. */
   private double getArrivalQuotaFactor() {
     return DESTINATION_GAIN * outputPressure.getPressure() < TokenBucket.MIN_PRESSURE
-        ? backlogState.get().quotaFactor
+        ? getQuotaFactor()
         : Double.POSITIVE_INFINITY;
   }
 
-  private double getDeliveryPressure() {
-    double writePressure = store.getWritePressure() - (amplifying ? 0 : DELIVERY_PRESSURE_OFFSET);
-    return Math.max(
-        hasOutputs ? writePressure : 0, DESTINATION_GAIN * outputPressure.getPressure());
+  /** Beside a standing backlog, deliveries and sends are limited alike. */
+  private TokenBucket.Role getDeliveryRole() {
+    return hasStandingBacklog ? TokenBucket.Role.ADMITTING : TokenBucket.Role.FINISHING;
   }
 
+  private double getDeliveryPressure() {
+    double writePressure = hasOutputs ? store.getWritePressure() : 0;
+    if (writePressure > 0 && !amplifying && !hasStandingBacklog) {
+      writePressure -= DELIVERY_PRESSURE_OFFSET;
+    }
+    return Math.max(writePressure, DESTINATION_GAIN * outputPressure.getPressure());
+  }
+
+  /** A send behind a standing backlog adds nothing to the current load of the outputs. */
   private double getSendPressure() {
     double destinationPressure =
-        Math.max(outputPressure.getPressure(), remotePressure.getPressure());
+        Math.max(
+            hasStandingBacklog ? 0 : outputPressure.getPressure(), remotePressure.getPressure());
     return Math.max(store.getWritePressure(), DESTINATION_GAIN * destinationPressure);
   }
 }

@@ -9,7 +9,6 @@ import dev.tiller.shard.ShardContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The flows of one shard's active queues, and the exchange of pressure between a queue and those
@@ -51,11 +50,11 @@ public final class ShardFlows {
   }
 
   /**
-   * Reports that a grant has to wait. From now on, {@code backlogState} limits the queue's sends
-   * and arrivals by the tokens that its deliveries use.
+   * Reports that a grant has to wait. From now on, {@code backlog} limits the queue's sends and
+   * arrivals by the tokens that its deliveries use.
    */
-  public void onGrantDelayed(int queueId, Supplier<BacklogState> backlogState) {
-    getFlows(queueId).backlogState = backlogState;
+  public void onGrantDelayed(int queueId, Backlog backlog) {
+    getFlows(queueId).setBacklog(backlog);
   }
 
   /** Returns whether the loop is saturated, and its delay can explain a lease's duration. */
@@ -119,8 +118,9 @@ public final class ShardFlows {
     visitFlows(flow -> flow.setPaused(paused));
   }
 
-  /** Forgets the idle queues. */
+  /** Checks the age of each backlog, and forgets the idle queues. */
   public void onTick() {
+    flowsByQueue.values().forEach(QueueFlows::onTick);
     flowsByQueue.values().removeIf(QueueFlows::isIdle);
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.queue.flow;
 import java.util.ArrayDeque;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A token bucket for one kind of work of one queue on one shard. Work starts while the balance is
@@ -24,7 +25,7 @@ public final class TokenBucket {
   }
 
   private final FlowScheduler scheduler;
-  private final Role role;
+  private final Supplier<Role> roleSource;
   private final FlowSettings settings;
   private final DoubleSupplier pressureSource;
   private final LongSupplier quotaSource;
@@ -39,19 +40,28 @@ public final class TokenBucket {
   /** What the rate limit still allows in the current round. */
   private long allowedBytes;
 
+  /**
+   * The unused quota, of which a burst is kept for later rounds. A quota arrives in few rounds,
+   * whereas a rate limit allows a little in each.
+   */
+  private double quotaBytes;
+
   private boolean registered;
   private boolean inRound;
   private boolean paused;
 
-  TokenBucket(FlowScheduler scheduler, Role role, DoubleSupplier pressureSource) {
-    this(scheduler, role, pressureSource, () -> NO_LIMIT);
+  TokenBucket(FlowScheduler scheduler, Supplier<Role> roleSource, DoubleSupplier pressureSource) {
+    this(scheduler, roleSource, pressureSource, () -> NO_LIMIT);
   }
 
   /** Creates a flow that gets at most the minimum rate beyond the quotas of {@code quotaSource}. */
   TokenBucket(
-      FlowScheduler scheduler, Role role, DoubleSupplier pressureSource, LongSupplier quotaSource) {
+      FlowScheduler scheduler,
+      Supplier<Role> roleSource,
+      DoubleSupplier pressureSource,
+      LongSupplier quotaSource) {
     this.quotaSource = quotaSource;
-    this.role = role;
+    this.roleSource = roleSource;
     this.scheduler = scheduler;
     this.pressureSource = pressureSource;
     settings = scheduler.getSettings();
@@ -128,7 +138,8 @@ public final class TokenBucket {
     inRound = true;
     double pressure = getMissingBytes() == 0 ? 0 : getPressure();
     double elapsedS = (scheduler.getRoundNanos() - refilledAtNanos) / NANOS_PER_S;
-    double quotaBytes = (double) quotaSource.getAsLong() + settings.minBytesPerS() * elapsedS;
+    double newQuotaBytes = (double) quotaSource.getAsLong() + settings.minBytesPerS() * elapsedS;
+    quotaBytes = Math.min(quotaBytes, (double) settings.getBurstBytes()) + newQuotaBytes;
     double limitBytes = pressure < MIN_PRESSURE ? quotaBytes : getBytesPerS(pressure) * elapsedS;
     allowedBytes = (long) Math.ceil(Math.min(quotaBytes, limitBytes));
     refilledAtNanos = scheduler.getRoundNanos();
@@ -143,6 +154,7 @@ public final class TokenBucket {
     long addedBytes = Math.min(sliceBytes, Math.min(allowedBytes, getMissingBytes()));
     balanceBytes += addedBytes;
     allowedBytes -= addedBytes;
+    quotaBytes = Math.max(0, quotaBytes - (double) addedBytes);
     registered = false;
     if (addedBytes == sliceBytes) {
       registerFlow();
@@ -151,7 +163,7 @@ public final class TokenBucket {
   }
 
   boolean hasReachedSharedLimit() {
-    return role == Role.ADMITTING && allowedBytes == 0 && hasRunnableWaiter();
+    return allowedBytes == 0 && hasRunnableWaiter() && roleSource.get() == Role.ADMITTING;
   }
 
   /** Runs the waiters that the balance allows. */
@@ -167,7 +179,7 @@ public final class TokenBucket {
 
   private double getBytesPerS(double pressure) {
     double bytesPerS = settings.getBytesPerS(pressure);
-    return role == Role.FINISHING
+    return roleSource.get() == Role.FINISHING
         ? 2 * bytesPerS
         : Math.max(
             (double) settings.minBytesPerS(),

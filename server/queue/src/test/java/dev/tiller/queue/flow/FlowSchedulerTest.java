@@ -56,7 +56,7 @@ class FlowSchedulerTest {
     addItems(
         new TokenBucket(
             scheduler,
-            TokenBucket.Role.ADMITTING,
+            () -> TokenBucket.Role.ADMITTING,
             () -> 0,
             deliveries.createQuotaSource(() -> condition.get() ? 1 : Double.POSITIVE_INFINITY)),
         1000,
@@ -145,7 +145,7 @@ class FlowSchedulerTest {
 
   private TokenBucket startFlow(int itemCount, int itemBytes) {
     return addItems(
-        new TokenBucket(scheduler, TokenBucket.Role.ADMITTING, () -> pressure),
+        new TokenBucket(scheduler, () -> TokenBucket.Role.ADMITTING, () -> pressure),
         itemCount,
         itemBytes);
   }
