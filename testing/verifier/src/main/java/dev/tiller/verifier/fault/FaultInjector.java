@@ -43,7 +43,8 @@ public final class FaultInjector {
   private final ByteBuffer control;
   private final Map<String, String> environment;
 
-  FaultInjector(Path dataDirectory, int brokerPort) throws IOException {
+  /** Prepares faults for a broker that the caller starts with {@link #getEnvironment}. */
+  public FaultInjector(Path dataDirectory, int brokerPort) throws IOException {
     this.dataDirectory = Files.createDirectories(dataDirectory).toRealPath();
     Path sharedDirectory = this.dataDirectory.resolveSibling("faults");
     Path library = FaultLibrary.compileIfAbsent(sharedDirectory);
@@ -85,7 +86,7 @@ public final class FaultInjector {
     }
   }
 
-  Map<String, String> getEnvironment() {
+  public Map<String, String> getEnvironment() {
     return environment;
   }
 
