@@ -96,8 +96,7 @@ With an hour's backlog, a broker has 166 GB. Its replicas come from the four pee
 A transfer now has four chunks in flight. In `SnapshotTest`, with chunks of 256 bytes and a round trip of 40 ms, it sends 731 bytes per round trip instead of 207.
 The rate limit spaces the chunks, so they do not queue in front of appends. No transfer of this size was timed.
 
-More sources were not built. Only peers have the data, so followers gain a quarter, and need a second protocol to agree on a state with the leader. More peers
-per broker would gain more, but each costs replication frames (`packets.md`).
+Brokers have since got [twelve peers](replica-scatter.md).
 
 A scrub of 166 GB takes 11 hours, and began at the first key in every process, so a broker that restarted more often never read its last rows. It now stores its position every minute.
 A resumed pass does not count in `scrub.passes`, on which `chaos` relies to know that all rows were read since the start.

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -108,16 +109,19 @@ public final class LoadTraffic {
    * workload's in its state size and outputs.
    */
   public void startWorkers(int stageIndex, Stage stage) {
-    int first = (int) context.part().computeRangeStart(stage.workers());
-    int count = (int) context.part().computeRangeEnd(stage.workers()) - first;
+    int[] workerIndexes =
+        context.part().listWorkerRanges(stage.workers()).stream()
+            .flatMapToInt(range -> IntStream.range(range.start(), range.end()))
+            .toArray();
+    int count = workerIndexes.length;
     StageLag sharedLag =
         new StageLag(context.plan(), stageIndex, context.part(), (double) count / stage.workers());
-    for (int offset = 0; offset < count; offset++) {
+    for (int workerIndex : workerIndexes) {
       LoadClient client = clients.get(workers.size() % clients.size());
       List<String> queueNames =
           context
               .traffic()
-              .listAssignedQueues(first + offset, stage.workers())
+              .listAssignedQueues(workerIndex, stage.workers())
               .mapToObj(queue -> context.plan().formatQueueName(stageIndex, queue))
               .toList();
       StallTracker stalls = stallTrackers.get(stageIndex);

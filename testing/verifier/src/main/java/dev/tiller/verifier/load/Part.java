@@ -2,10 +2,12 @@ package dev.tiller.verifier.load;
 
 import dev.tiller.verifier.verification.EffectSummary;
 import dev.tiller.verifier.verification.ItemSketch;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * One of the processes among which a run is divided. It runs a contiguous range of the producers,
- * and of each stage's workers.
+ * and some ranges of each stage's workers.
  *
  * @param index from 0
  */
@@ -18,6 +20,14 @@ public record Part(int index, int count) {
 
   private static final int MIN_SKETCH_BYTES = 25 << 10;
   private static final int MAX_SKETCH_BYTES = 128 << 10;
+
+  private static final int MAX_WORKER_RANGE_COUNT = 10;
+
+  /** Each boundary between ranges can add a shared queue, whose commit times are recorded. */
+  private static final int MIN_WORKERS_PER_RANGE = 10;
+
+  /** Consecutive workers. */
+  record WorkerRange(int start, int end) {}
 
   public Part {
     if (count < 1 || count > MAX_COUNT || index < 0 || index >= count) {
@@ -35,6 +45,26 @@ public record Part(int index, int count) {
   /** Returns the first of {@code total} elements that belongs to a later part. */
   long computeRangeEnd(long total) {
     return total * (index + 1) / count;
+  }
+
+  /**
+   * Returns this part's workers among {@code workerCount}. The first and the last workers of a
+   * stage have the most shards, and so the most connections, which all parts should share.
+   */
+  List<WorkerRange> listWorkerRanges(int workerCount) {
+    int rangesPerPart =
+        count == 1
+            ? 1
+            : Math.max(
+                1, Math.min(MAX_WORKER_RANGE_COUNT, workerCount / count / MIN_WORKERS_PER_RANGE));
+    long totalRangeCount = (long) rangesPerPart * count;
+    return LongStream.iterate(index, number -> number < totalRangeCount, number -> number + count)
+        .mapToObj(
+            number ->
+                new WorkerRange(
+                    (int) (workerCount * number / totalRangeCount),
+                    (int) (workerCount * (number + 1) / totalRangeCount)))
+        .toList();
   }
 
   /** Maps this part's counter to a number that no other part uses. */

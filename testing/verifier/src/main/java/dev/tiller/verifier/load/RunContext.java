@@ -8,7 +8,7 @@ import dev.tiller.verifier.workload.TrafficModel;
 import dev.tiller.verifier.workload.Workload;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /** What the producers and workers of one part share. All components are thread-safe. */
 public record RunContext(
@@ -35,9 +35,9 @@ public record RunContext(
 
   /** Returns the queues that this part consumes together with another, in a stage of that size. */
   List<Integer> listSharedQueues(int workerCount) {
-    return LongStream.of(part.computeRangeStart(workerCount), part.computeRangeEnd(workerCount))
+    return part.listWorkerRanges(workerCount).stream()
+        .flatMapToInt(range -> IntStream.of(range.start(), range.end()))
         .filter(boundary -> boundary > 0 && boundary < workerCount)
-        .mapToInt(Math::toIntExact)
         .flatMap(
             boundary -> {
               int lastQueue =
@@ -46,6 +46,7 @@ public record RunContext(
                   .listAssignedQueues(boundary, workerCount)
                   .filter(queue -> queue <= lastQueue);
             })
+        .distinct()
         .boxed()
         .toList();
   }
