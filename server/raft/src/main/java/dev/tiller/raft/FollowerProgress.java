@@ -129,6 +129,11 @@ final class FollowerProgress {
     }
   }
 
+  /** Makes the follower inactive after at most {@code remainingTicks} without a response. */
+  void shortenTimeout(int remainingTicks) {
+    idleTicks = Math.max(idleTicks, timeoutTicks - remainingTicks);
+  }
+
   void onTick() {
     idleTicks++;
     silenceTicks++;

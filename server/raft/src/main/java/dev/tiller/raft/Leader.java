@@ -19,6 +19,9 @@ final class Leader {
   /** A transfer whose target keeps catching up lasts at most this many election timeouts. */
   private static final int MAX_TRANSFER_TIMEOUTS = 2;
 
+  /** Leaves time for the report of a slow frame, behind which the heartbeats may be waiting. */
+  private static final int SUSPECTED_FOLLOWER_TICKS = 3;
+
   private final LocalReplica local;
   private final RaftLog log;
   private final long firstIndex;
@@ -153,6 +156,13 @@ final class Leader {
     Replicator replicator = findReplicator(replicaId);
     if (replicator != null) {
       replicator.getProgress().postponeTimeout();
+    }
+  }
+
+  void onFollowerSuspected(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    if (replicator != null) {
+      replicator.getProgress().shortenTimeout(SUSPECTED_FOLLOWER_TICKS);
     }
   }
 

@@ -168,6 +168,13 @@ public final class RaftNode {
     }
   }
 
+  /** Reports a silent broker. A leader that hears no quorum then steps down sooner. */
+  public void onFollowerSuspected(int replicaId) {
+    if (leader != null) {
+      leader.onFollowerSuspected(replicaId);
+    }
+  }
+
   /** Reports a reset connection. If {@code replicaId} is the leader, a pre-vote starts at once. */
   public void onConnectionReset(int replicaId) {
     if (leader != null) {

@@ -63,6 +63,33 @@ class ElectionTest {
   }
 
   @Test
+  void leaderThatReceivesNothingIsReplacedSoonAfterItSuspectsItsFollowers() {
+    TestCluster group = TestCluster.startWithLeader(3);
+    group.advanceTime(20 * TICK_MS);
+    group.dropFilter = envelope -> envelope.receiverId() == 1;
+    group.advanceTime(3 * TICK_MS);
+
+    group.getNode(1).onFollowerSuspected(2);
+    group.getNode(1).onFollowerSuspected(3);
+    group.advanceTime(5 * TICK_MS);
+
+    assertThat(group.findLeader().map(leader -> leader.id)).contains(2);
+  }
+
+  @Test
+  void leaderStaysIfItsSuspectedFollowersRespond() {
+    TestCluster group = TestCluster.startWithLeader(3);
+    group.advanceTime(20 * TICK_MS);
+    long term = group.getNode(1).getTerm();
+
+    group.getNode(1).onFollowerSuspected(2);
+    group.getNode(1).onFollowerSuspected(3);
+    group.advanceTime(20 * TICK_MS);
+
+    assertThat(group.getNode(1).getServingTerm()).isEqualTo(term);
+  }
+
+  @Test
   void preVoteThatPrecedesTheVotersOwnResetIsGrantedWithoutARepetition() {
     // Replica 3 has the shorter log and, like one with an incomplete log, requests no pre-vote.
     cluster.dropFilter = envelope -> envelope.involves(1) && envelope.involves(3);

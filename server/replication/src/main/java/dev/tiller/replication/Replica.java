@@ -312,6 +312,7 @@ final class Replica implements LoopIo.FlushListener {
   }
 
   void onPeerSuspected(int brokerId) {
+    node.onFollowerSuspected(brokerId);
     if (node.getLeaderId() == brokerId) {
       // The election may be too short for ElectionProbe's samples.
       long silenceMs = node.getLeaderSilenceTicks() * host.settings.tickMs();
