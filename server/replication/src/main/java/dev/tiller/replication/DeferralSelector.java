@@ -16,17 +16,21 @@ import java.util.stream.IntStream;
 final class DeferralSelector {
   private final RaftNode node;
   private final int brokerId;
-  private final int direction;
+  private final int shardId;
+  private final SuccessorBalancer successors;
   private final Map<Integer, VoterLag> lagsByVoter = new HashMap<>();
+  private int direction;
 
-  DeferralSelector(RaftNode node, int brokerId, int shardId) {
+  DeferralSelector(RaftNode node, int brokerId, int shardId, SuccessorBalancer successors) {
+    this.shardId = shardId;
+    this.successors = successors;
     direction = shardId % 2 == 0 ? -1 : 1;
     this.node = node;
     this.brokerId = brokerId;
   }
 
   /** Starts a tick, and returns the voters to defer: none if that might delay commits. */
-  List<Integer> selectVoters() {
+  List<Integer> selectVoters(long tickBytes) {
     List<Integer> voterIds = node.getMembership().getVotersList();
     boolean areAllVerified = true;
     getLag(brokerId).recordFlushedIndex(node.getDurableIndex());
@@ -35,6 +39,14 @@ final class DeferralSelector {
       areAllVerified &= follower.verified();
     }
     lagsByVoter.keySet().retainAll(voterIds);
+    int leaderIndex = voterIds.indexOf(brokerId);
+    if (successors.shouldReplaceSuccessor(
+        shardId,
+        tickBytes,
+        voterIds.get(Math.floorMod(leaderIndex + direction, voterIds.size())),
+        voterIds.get(Math.floorMod(leaderIndex - direction, voterIds.size())))) {
+      direction = -direction;
+    }
     List<Integer> slowestIds = listSlowestMinority(voterIds);
     return areAllVerified && isMajorityKeepingUp(voterIds, slowestIds) ? slowestIds : List.of();
   }
@@ -53,13 +65,15 @@ final class DeferralSelector {
   }
 
   void forgetLags() {
-    lagsByVoter.clear();
+    if (!lagsByVoter.isEmpty()) {
+      lagsByVoter.clear();
+      successors.removeShard(shardId);
+    }
   }
 
   /**
    * Takes the followers with the highest recent lag, and otherwise the leader's neighbours on the
-   * side that the shard ID selects. A deferred voter cannot succeed the leader, so one side for all
-   * shards would give all leaderships of a failed broker to one peer.
+   * side that is opposite the preferred successor.
    */
   private List<Integer> listSlowestMinority(List<Integer> voterIds) {
     int leaderIndex = voterIds.indexOf(brokerId);

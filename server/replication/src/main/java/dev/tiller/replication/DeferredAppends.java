@@ -54,7 +54,7 @@ final class DeferredAppends {
     this.sessionSupplier = sessionSupplier;
     host = shard.loop.host;
     eventLoop = shard.loop.eventLoop;
-    selector = new DeferralSelector(node, shard.loop.getBrokerId(), shard.shardId);
+    selector = new DeferralSelector(node, shard.loop.getBrokerId(), shard.shardId, host.successors);
   }
 
   /** Sends {@code message} now or later, in order with the receiver's other requests. */
@@ -84,8 +84,9 @@ final class DeferredAppends {
 
   /** Sends what is compacted, and decides anew whom to defer. */
   void onTick() {
+    long tickBytes = shard.log.getPositions().getBytesAfter(lastIndexAtPreviousTick);
     quietTickCount =
-        sessionSupplier.get() != null && isBusy()
+        sessionSupplier.get() != null && isBusy(tickBytes)
             ? 0
             : Math.min(MAX_QUIET_TICKS, quietTickCount + 1);
     lastIndexAtPreviousTick = node.getLastIndex();
@@ -94,7 +95,7 @@ final class DeferredAppends {
       selector.forgetLags();
       return;
     }
-    setDeferredVoters(selector.selectVoters());
+    setDeferredVoters(selector.selectVoters(tickBytes));
     queues.forEach(DeferredRequests::onTick);
     selector.recordSentIndexes(this::getSentIndex);
     scheduleCommitTimeout();
@@ -115,6 +116,7 @@ final class DeferredAppends {
 
   void close() {
     queues.forEach(DeferredRequests::discardRequests);
+    selector.forgetLags();
     stopDeferring();
   }
 
@@ -149,8 +151,7 @@ final class DeferredAppends {
     }
   }
 
-  private boolean isBusy() {
-    long tickBytes = shard.log.getPositions().getBytesAfter(lastIndexAtPreviousTick);
+  private boolean isBusy(long tickBytes) {
     return tickBytes * 1000 / host.settings.tickMs() >= host.settings.deferralBytesPerSecond();
   }
 

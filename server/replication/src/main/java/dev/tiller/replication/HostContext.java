@@ -26,6 +26,7 @@ final class HostContext {
   final DiskMonitor disk;
   final BackPressure backPressure;
   final AbsentPeers absentPeers;
+  final SuccessorBalancer successors = new SuccessorBalancer();
   final ShardDirectory directory;
   final HostLoops loops;
   final SnapshotThrottle snapshotThrottle;
