@@ -1,5 +1,7 @@
 package dev.tiller.client.internal.subscription;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.GrantView;
@@ -146,6 +148,22 @@ final class ShardSubscription implements ResponseHandler {
     heldTokens = null;
   }
 
+  /** Returns whether it will subscribe again and need held tokens, and gets no grant until then. */
+  boolean awaitsHeldTokens() {
+    return state == State.BACKING_OFF && heldTokens == null && subscribedEndKey != Long.MIN_VALUE;
+  }
+
+  void startHeldTokens() {
+    heldTokens = new ArrayList<>();
+  }
+
+  /** Does nothing unless {@code routeKey} belongs to this shard. */
+  void addHeldToken(long routeKey, long firstToken) {
+    if (shard.getStartKey() <= routeKey && routeKey < shard.getEndKey()) {
+      requireNonNull(heldTokens).add(firstToken);
+    }
+  }
+
   /** Sets the queues to receive from. An empty list unsubscribes. */
   void setQueueIds(List<Integer> newQueueIds) {
     if (queueIds.equals(newQueueIds)) {
@@ -182,13 +200,13 @@ final class ShardSubscription implements ResponseHandler {
     subscribedEndKey = shard.getEndKey();
     subscribedQueueIds = queueIds;
     if (heldTokens == null) {
-      heldTokens = owner.listHeldTokens(shard);
+      owner.collectHeldTokens(this);
     }
     Subscribe.Builder request =
         owner
             .createSubscribe(shard, failureCount > 0)
             .addAllQueueIds(queueIds)
-            .addAllHeldTokens(heldTokens)
+            .addAllHeldTokens(requireNonNull(heldTokens))
             .setCredit(
                 owner.isStopped()
                     ? 0

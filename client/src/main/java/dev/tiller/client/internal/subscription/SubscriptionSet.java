@@ -330,13 +330,26 @@ public final class SubscriptionSet {
             .anyMatch(subscription -> subscription.isOpenFor(shard.getStartKey()));
   }
 
-  List<Long> listHeldTokens(ShardLocation shard) {
-    return streamHeldLeases()
-        .filter(
-            lease ->
-                lease.routeKey() >= shard.getStartKey() && lease.routeKey() < shard.getEndKey())
-        .map(HeldLease::firstToken)
-        .toList();
+  /**
+   * Gives {@code requester} its held tokens, and in the same pass over the leases every other
+   * subscription that will need them. A broker's failure ends many at once.
+   */
+  void collectHeldTokens(ShardSubscription requester) {
+    ShardSubscription[] receivers =
+        Stream.concat(
+                Stream.of(requester),
+                subscriptionsByShardId.values().stream().filter(ShardSubscription::awaitsHeldTokens))
+            .toArray(ShardSubscription[]::new);
+    for (ShardSubscription receiver : receivers) {
+      receiver.startHeldTokens();
+    }
+    streamHeldLeases()
+        .forEach(
+            lease -> {
+              for (ShardSubscription receiver : receivers) {
+                receiver.addHeldToken(lease.routeKey(), lease.firstToken());
+              }
+            });
   }
 
   private Stream<HeldLease> streamHeldLeases() {
