@@ -11,6 +11,9 @@ final class LeaderTracker {
   /** An election that takes longer is probably waiting for a replica. */
   private static final int MAX_ELECTION_MS = 150;
 
+  /** The time in which a shard's callers return after a failover, and its backlog is served. */
+  private static final int RECOVERY_MS = 2000;
+
   private final RaftNode node;
   private final int shardId;
   private final EventLoop loop;
@@ -18,6 +21,7 @@ final class LeaderTracker {
   private int leaderId = RaftNode.NO_REPLICA;
   private int previousLeaderId = RaftNode.NO_REPLICA;
   private long electionEndMs = Long.MIN_VALUE;
+  private long recoveryEndMs = Long.MIN_VALUE;
 
   LeaderTracker(RaftNode node, int shardId, EventLoop loop, Consumer<LeaderChange> listener) {
     this.node = node;
@@ -39,6 +43,7 @@ final class LeaderTracker {
     if (node.getRole() == Role.LEADER
         && previousLeaderId != RaftNode.NO_REPLICA
         && previousLeaderId != leaderId) {
+      recoveryEndMs = loop.getMonotonicMs() + RECOVERY_MS;
       listener.accept(
           LeaderChange.newBuilder()
               .setShardId(shardId)
@@ -57,6 +62,11 @@ final class LeaderTracker {
   /** A leader that transfers its leadership redirects its callers itself. */
   void onLeadershipOffered() {
     previousLeaderId = RaftNode.NO_REPLICA;
+  }
+
+  /** Returns whether the replica has recently deposed a leader. */
+  boolean isFailoverRecent() {
+    return loop.getMonotonicMs() < recoveryEndMs;
   }
 
   /** Returns whether the replica has just lost its leader, or has just been elected. */

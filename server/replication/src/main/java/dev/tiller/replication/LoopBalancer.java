@@ -72,7 +72,10 @@ final class LoopBalancer {
   private void sampleLoop(ReplicaLoop loop) {
     Map<Integer, Long> operationCounts = new TreeMap<>();
     for (Replica replica : loop.shards.listReplicas()) {
-      if (replica.node.getRole() == Role.LEADER && replica.canMigrate()) {
+      // A migration restarts the service, which would repeat the stall of a failover.
+      if (replica.node.getRole() == Role.LEADER
+          && replica.canMigrate()
+          && !replica.isFailoverRecent()) {
         operationCounts.put(replica.shard.shardId, replica.getOperationCount());
       } else if (replica.node.getRole() == Role.FOLLOWER) {
         alignFollower(replica.shard.shardId);

@@ -160,6 +160,10 @@ final class Replica implements LoopIo.FlushListener {
     repair.setDamaged(false);
   }
 
+  boolean isFailoverRecent() {
+    return leaderTracker.isFailoverRecent();
+  }
+
   boolean canMigrate() {
     return rows.isPresent() && !repair.isDamaged() && (session == null || !session.isSplitting());
   }

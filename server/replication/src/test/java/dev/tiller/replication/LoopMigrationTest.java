@@ -64,6 +64,27 @@ class LoopMigrationTest {
   }
 
   @Test
+  void leadersDoNotMigrateDuringTheirFailover() {
+    int otherId = SHARD_ID + 2;
+    KeyRange otherRange = new KeyRange(TestCluster.KEY_COUNT, 2L * TestCluster.KEY_COUNT);
+    cluster.createShard(otherId, otherRange, List.of(1, 2, 3));
+    TestBroker successor = cluster.getBroker(2);
+    ReplicaManager manager = successor.getManager();
+    successor.host.migrateShard(SHARD_ID, 0);
+    successor.host.migrateShard(otherId, 0);
+    cluster.advanceMs(5000);
+
+    leader.crash();
+    manager.setShardLoads(
+        List.of(new ShardLoad(SHARD_ID, 2, 20_000), new ShardLoad(otherId, 2, 20_000)));
+    cluster.advanceMs(1900);
+    assertThat(List.of(SHARD_ID, otherId)).allMatch(id -> manager.getLoopIndex(id) == 0);
+
+    cluster.advanceMs(5000);
+    assertThat(manager.getLoopIndex(SHARD_ID)).isNotEqualTo(manager.getLoopIndex(otherId));
+  }
+
+  @Test
   void busyFollowerMovesToTheLoopThatReceivesItsEntries() {
     TestBroker follower =
         cluster.listBrokers().stream().filter(broker -> broker != leader).findFirst().orElseThrow();
