@@ -1,6 +1,7 @@
 package dev.tiller.cli.bench;
 
 import dev.tiller.verifier.scenario.Scenario;
+import dev.tiller.verifier.scenario.cluster.DeadVoterScenario;
 import dev.tiller.verifier.scenario.cluster.BrokerLossScenario;
 import dev.tiller.verifier.scenario.cluster.ControllerOutageScenario;
 import dev.tiller.verifier.scenario.cluster.FailoverScenario;
@@ -66,6 +67,7 @@ final class Scenarios {
         new SteadyDrainScenario(SteadyDrainScenario.Cache.WARM),
         new SteadyDrainScenario(SteadyDrainScenario.Cache.COLD),
         new AbsentBrokerScenario(),
+        new DeadVoterScenario(),
         new OverloadRecoveryScenario(),
         new BacklogStallScenario(BacklogStallScenario.Load.LEASES),
         new BacklogStallScenario(BacklogStallScenario.Load.OUTPUTS),
