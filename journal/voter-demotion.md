@@ -43,11 +43,14 @@ The first choice was not built. Its column is this code with demotion on for the
 | The same | The same, 1 s or 2 s later | 1.0-1.7 s | 1.0-1.6 s |
 
 Silence was chosen. It loses only if the second fault starts before C is promoted and outlasts C's absence, and it wins for every restart during a silent
-failure. It also needs no evidence from the links. The delay of 6 s restarts with each leader, and leaves room for one change of leader within 15 s.
-It also restarts in a split's children: a model tester found three shards waiting 14 s after a failure under load. Counting each peer's silence per broker would end that, and was not tried.
+failure. The first version demoted after 6 s of silence in one term. A model tester found two defects:
 
-A model tester found that case on real processes: pauses of 8 s that pass from one broker to the next with no gap stopped sends for 16 s, and none with a gap of 1 s or
-without demotion. Nothing was lost.
+| Defect | Remedy |
+|---|---|
+| The delay restarted with each leader and in a split's children, so three shards waited 14 s after a failure under load. | Silence is timed per broker. A new leader waits only the 2 s in which a voter without a link to it sends a pre-vote. |
+| Pauses of 8 s that passed from one broker to the next stopped sends for 16 s, as in the table's fourth row. | A silent broker is demoted after 12 s, which the first remedy leaves room for. One that refuses connections would return unverified anyway, and is demoted after 6 s. |
+
+Consecutive pauses of over 12 s still stop a shard for as long as the second lasts. Taking a closed connection for an exit failed: a resumed broker reads its peers' timeouts as closes, and demoted the next one after 6 s.
 
 A voter that lacks only its link to the leader would be demoted for as long as that lasts, although it forms a quorum with the other follower. That follower
 therefore reports its pre-votes to the leader. A voter with an incomplete log sends none, and is still demoted.
@@ -61,7 +64,7 @@ promote a voter that had been answering for 2 s. The partition that followed sto
 
 `testing/model/voter_demotion.pml`, `DemotionTest` and `DemotionScenarioTest`. `RaftSimulationTest` passed 60,000 seeds with demotions, in which 26,913 disks
 were rolled back, erased or duplicated during one. It and `DemotionTest` both fail for each of the first three rejected rules. Every third seed of the simulator demotes after 0.4 s.
-Its lasting faults require progress, so they now start once every voter is promoted, which must take under 3 s.
+It fails a seed in which a healthy, connected voter stays demoted for 3 s.
 It passed 2,000 fresh seeds with 3,547 demotions, and caught the planted bug `demoted-voter-completes-pair` in 2 of 458.
 
 On three processes of a loaded machine, one was killed or paused, and a second was restarted 15 s later. In three runs, a send to 100 keys was saved 1.6 to 2.2 s after that start.

@@ -338,7 +338,8 @@ public final class SubscriptionSet {
     ShardSubscription[] receivers =
         Stream.concat(
                 Stream.of(requester),
-                subscriptionsByShardId.values().stream().filter(ShardSubscription::awaitsHeldTokens))
+                subscriptionsByShardId.values().stream()
+                    .filter(ShardSubscription::awaitsHeldTokens))
             .toArray(ShardSubscription[]::new);
     for (ShardSubscription receiver : receivers) {
       receiver.startHeldTokens();

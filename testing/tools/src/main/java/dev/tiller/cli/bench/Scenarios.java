@@ -1,9 +1,9 @@
 package dev.tiller.cli.bench;
 
 import dev.tiller.verifier.scenario.Scenario;
-import dev.tiller.verifier.scenario.cluster.DeadVoterScenario;
 import dev.tiller.verifier.scenario.cluster.BrokerLossScenario;
 import dev.tiller.verifier.scenario.cluster.ControllerOutageScenario;
+import dev.tiller.verifier.scenario.cluster.DeadVoterScenario;
 import dev.tiller.verifier.scenario.cluster.FailoverScenario;
 import dev.tiller.verifier.scenario.cluster.FleetFaultsScenario;
 import dev.tiller.verifier.scenario.cluster.GrowAndShrinkScenario;
