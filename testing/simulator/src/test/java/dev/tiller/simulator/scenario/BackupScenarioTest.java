@@ -195,7 +195,7 @@ class BackupScenarioTest {
   @ScenarioTest
   void brokerWithFullDiskReleasesItsSnapshotsToTheOthers(Pipeline source) {
     saveMebibytes(source, 6);
-    // A replica that is being replaced during the cut has no snapshot of it.
+    // The third broker must hold every shard, but a replica that is being replaced misses the cut.
     source.createInspector().awaitEqualReplicas();
     CompletableFuture<BackupProgress> backup =
         source.getAdmin().createBackup(SimulatedCluster.BACKUP_LOCATION, MIB, progress -> {});
@@ -209,6 +209,21 @@ class BackupScenarioTest {
     assertThat(fullBrokers).noneMatch(BackupScenarioTest::hasSnapshots);
     source.awaitResult(backup);
     assertThat(restoreCopy(source).getStats(INPUT).ready()).isEqualTo(6 * 16);
+  }
+
+  @ScenarioTest
+  void backupFailsOnceNoBrokerHoldsASnapshot(Pipeline source) {
+    saveMebibytes(source, 6);
+    CompletableFuture<BackupProgress> backup =
+        source.getAdmin().createBackup(SimulatedCluster.BACKUP_LOCATION, MIB, progress -> {});
+    source.runForMs(2000);
+
+    source.listBrokers().forEach(broker -> broker.getDisk().setFreeBytes(300));
+
+    source.runForMs(40_000);
+    assertThat(backup).isDone();
+    assertThatThrownBy(backup::join).hasMessageContaining("snapshot");
+    assertThat(source.listBrokers()).noneMatch(BackupScenarioTest::hasSnapshots);
   }
 
   @ScenarioTest

@@ -32,8 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -191,28 +191,18 @@ class DamagedDiskTest {
   /** The keys outnumber the ready ones, so the message waits in a tail, and only in the WAL. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void flippedBitInAnArchivedSegmentOfEachWalCostsNoMessage(boolean isSameMessage)
-      throws IOException {
-    cluster.stopBrokers();
-    cluster.startBrokers(EARLY_CHECKPOINTS);
-    try (TillerClient client = cluster.connect();
-        Producer producer = client.openProducer()) {
-      QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(Duration.ofSeconds(10));
-      client.getAdminClient().createQueue("backlog", options).join();
-      for (int round = 0; round < 36; round++) {
-        List<CompletableFuture<?>> sends = new ArrayList<>();
-        for (int index = 0; index < MESSAGES_PER_QUEUE; index++) {
-          String label = createLabel(round, index);
-          sentBodies.add(label.repeat(500));
-          sends.add(producer.send("backlog", label, label.repeat(500).getBytes(UTF_8)));
-        }
-        sends.forEach(CompletableFuture::join);
-        Waiting.sleep(Duration.ofMillis(round < 10 ? 100 : 0));
-      }
+  void flippedBitInAnArchivedSegmentOfEachWalCostsNoMessage(
+      boolean isSameMessage, @TempDir Path spareDirectory) throws IOException {
+    // On a busy machine, a broker that falls behind can end up with no archived segment.
+    for (int attempt = 1; !tryArchiveBacklog(); attempt++) {
+      assertThat(attempt).as("clusters in which a broker archived nothing").isLessThan(8);
+      cluster.close();
+      cluster = new InProcessCluster(spareDirectory.resolve("attempt-" + attempt), NO_CHECKPOINTS);
+      sentBodies.clear();
     }
-    List<Integer> archivingIds = awaitArchivingBrokers();
+
     cluster.stopBrokers();
-    for (int brokerId : archivingIds) {
+    for (int brokerId : BROKER_IDS) {
       // A slow broker copies some messages to its store instead.
       for (int round = 12; round < 24; round += 3) {
         String label = createLabel(round, isSameMessage ? 0 : brokerId);
@@ -340,15 +330,32 @@ class DamagedDiskTest {
     assertThat(bodies).containsExactlyInAnyOrderElementsOf(sentBodies);
   }
 
-  /** On a busy machine, a broker that falls behind can end up with no archived segment. */
-  private List<Integer> awaitArchivingBrokers() {
+  /** Sends a backlog, and returns whether every broker has archived segments. */
+  private boolean tryArchiveBacklog() {
+    cluster.stopBrokers();
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+    try (TillerClient client = cluster.connect();
+        Producer producer = client.openProducer()) {
+      QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(Duration.ofSeconds(10));
+      client.getAdminClient().createQueue("backlog", options).join();
+      for (int round = 0; round < 36; round++) {
+        List<CompletableFuture<?>> sends = new ArrayList<>();
+        for (int index = 0; index < MESSAGES_PER_QUEUE; index++) {
+          String label = createLabel(round, index);
+          sentBodies.add(label.repeat(500));
+          sends.add(producer.send("backlog", label, label.repeat(500).getBytes(UTF_8)));
+        }
+        sends.forEach(CompletableFuture::join);
+        Waiting.sleep(Duration.ofMillis(round < 10 ? 100 : 0));
+      }
+    }
     try (TillerClient client = cluster.connect()) {
-      Predicate<Integer> hasArchive = id -> readMetric(client, id, "wal.archived.bytes") > 0;
-      Waiting.requireWithin(
-          "an archived segment", TIMEOUT, () -> BROKER_IDS.stream().anyMatch(hasArchive));
-      Waiting.waitUntil(() -> BROKER_IDS.stream().allMatch(hasArchive), Duration.ofSeconds(5));
+      BooleanSupplier hasArchives =
+          () ->
+              BROKER_IDS.stream().allMatch(id -> readMetric(client, id, "wal.archived.bytes") > 0);
+      Waiting.waitUntil(hasArchives, Duration.ofSeconds(10));
       Waiting.sleep(Duration.ofMillis(300));
-      return BROKER_IDS.stream().filter(hasArchive).toList();
+      return hasArchives.getAsBoolean();
     }
   }
 
