@@ -96,7 +96,7 @@ class TillerListenerTest {
     }
 
     @Bean
-    Target target() {
+    Target createTarget() {
       ProxyFactory factory = new ProxyFactory(new Target());
       factory.addAdvice(
           (MethodInterceptor)

@@ -98,22 +98,23 @@ final class LoopPlanner {
     int sourceIndex = loads.indexOf(source);
     Map<Integer, Double> sourceWeights = source.computeWeights(fixedUtilization, pinnedIds);
     List<Migration> best = List.of();
-    double bestProfit = 0;
+    double bestNetGain = 0;
     for (int targetIndex = 0; targetIndex < loads.size(); targetIndex++) {
       LoopLoad target = loads.get(targetIndex);
       double difference = source.utilization() - target.utilization();
       Map<Integer, Double> targetWeights = target.computeWeights(fixedUtilization, pinnedIds);
       for (Map.Entry<Integer, Double> leaving : sourceWeights.entrySet()) {
         Migration migration = new Migration(leaving.getKey(), sourceIndex, targetIndex);
-        double profit = computeGain(difference, leaving.getValue()) - MIN_GAIN;
-        if (profit > bestProfit) {
-          bestProfit = profit;
+        double netGain = computeGain(difference, leaving.getValue()) - MIN_GAIN;
+        if (netGain > bestNetGain) {
+          bestNetGain = netGain;
           best = List.of(migration);
         }
         for (Map.Entry<Integer, Double> arriving : targetWeights.entrySet()) {
-          profit = computeGain(difference, leaving.getValue() - arriving.getValue()) - 2 * MIN_GAIN;
-          if (profit > bestProfit) {
-            bestProfit = profit;
+          netGain =
+              computeGain(difference, leaving.getValue() - arriving.getValue()) - 2 * MIN_GAIN;
+          if (netGain > bestNetGain) {
+            bestNetGain = netGain;
             best = List.of(migration, new Migration(arriving.getKey(), targetIndex, sourceIndex));
           }
         }

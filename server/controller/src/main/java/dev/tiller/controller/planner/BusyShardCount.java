@@ -43,7 +43,8 @@ final class BusyShardCount {
    * cluster gets two per loop, which migrations can balance although they are unequal.
    */
   static int computeCountPerBroker(int brokerCount, int loopCount, PlannerSettings settings) {
-    boolean isFine = brokerCount <= MAX_FINE_SPLIT_BROKERS && loopCount >= MIN_FINE_SPLIT_LOOPS;
-    return Math.max(settings.shardsPerBroker(), isFine ? 2 * loopCount : loopCount);
+    boolean hasTwoPerLoop =
+        brokerCount <= MAX_FINE_SPLIT_BROKERS && loopCount >= MIN_FINE_SPLIT_LOOPS;
+    return Math.max(settings.shardsPerBroker(), hasTwoPerLoop ? 2 * loopCount : loopCount);
   }
 }

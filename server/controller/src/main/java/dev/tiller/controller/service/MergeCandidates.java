@@ -58,13 +58,13 @@ final class MergeCandidates {
   }
 
   private List<ShardRecord> listUnusedShards() {
-    List<ShardRecord> leftovers =
+    List<ShardRecord> candidates =
         metadata.getShards().stream()
             .filter(shard -> shard.getRoute().getStartKey() > 0)
             .filter(shard -> bordersDeletedQueue(shard.getRoute().getStartKey()))
             .toList();
-    if (leftovers.isEmpty()) {
-      return leftovers;
+    if (candidates.isEmpty()) {
+      return candidates;
     }
     int[] queueIds =
         Stream.concat(
@@ -72,7 +72,7 @@ final class MergeCandidates {
             .mapToInt(queue -> queue.getQueue().getQueueId())
             .sorted()
             .toArray();
-    return leftovers.stream().filter(shard -> !hasQueue(shard.getRoute(), queueIds)).toList();
+    return candidates.stream().filter(shard -> !hasQueue(shard.getRoute(), queueIds)).toList();
   }
 
   private boolean bordersDeletedQueue(long startKey) {

@@ -66,8 +66,8 @@ public final class SegmentCollector {
   /** Starts a sweep if one is due. Call it periodically between checkpoints, to save a flush. */
   public void sweepIfDue() {
     long referencedBytes = wal.getReferences().getReferencedBytes();
-    long affordableBytes = Math.min(disk.getBytesAboveReserve() / 4, MAX_EXTRA_SPARE_BYTES);
-    wal.setExtraSpareBytes(Math.min(referencedBytes, affordableBytes));
+    long maxSpareBytes = Math.min(disk.getBytesAboveReserve() / 4, MAX_EXTRA_SPARE_BYTES);
+    wal.setExtraSpareBytes(Math.min(referencedBytes, maxSpareBytes));
     long startMs = eventLoop.getMonotonicMs();
     long batchCount = storage.getWriter().getBatchCount();
     if (startMs >= nextIntervalMs) {

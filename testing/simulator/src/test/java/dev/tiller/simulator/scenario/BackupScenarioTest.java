@@ -136,11 +136,11 @@ class BackupScenarioTest {
   @ScenarioTest
   void otherReplicaUploadsTheShardOfCrashedBroker(Pipeline source) {
     Map<String, String> expectedStates = source.saveOnManyKeys(10);
-    SimulatedBroker victim = listOtherBrokers(source).get(0);
+    SimulatedBroker crashedBroker = listOtherBrokers(source).get(0);
     CompletableFuture<BackupProgress> backup = source.getCluster().createBackup();
     source.runUntil(() -> !getBackups(source).getFiles().isEmpty());
 
-    victim.crashProcess(true);
+    crashedBroker.crashProcess(true);
 
     source.awaitResult(backup);
     restoreCopy(source).verifyEffects(expectedStates);

@@ -35,7 +35,7 @@ class FailoverScenarioTest {
 
   @ParameterizedTest
   @MethodSource("createPipelines")
-  void powerlessLeaderIsReplacedAndItsCallersAreRedirected(Pipeline pipeline) {
+  void leaderWithoutPowerIsReplacedAndItsCallersAreRedirected(Pipeline pipeline) {
     verifyFailover(pipeline, leader -> leader.crashProcess(true));
   }
 
