@@ -20,11 +20,11 @@ MAX_BYTES_PER_SECOND = 1.5e9
 INTERVAL_SECONDS = 3
 
 file_numbers = itertools.count()
-segment_paths = collections.deque()
-written_bytes = collections.Counter()
+segment_paths: collections.deque[str] = collections.deque()
+written_bytes: collections.Counter[int] = collections.Counter()
 
 
-def open_segment(mode, max_segment_count):
+def open_segment(mode: str, max_segment_count: int) -> int:
     path = segment_paths.popleft() if len(segment_paths) >= max_segment_count else None
     if path is None or mode == "delete":
         if path is not None:
@@ -36,7 +36,9 @@ def open_segment(mode, max_segment_count):
     return descriptor
 
 
-def write_log(index, mode, log_count, max_segment_count, end_time):
+def write_log(
+    index: int, mode: str, log_count: int, max_segment_count: int, end_time: float
+) -> None:
     while time.time() < end_time:
         descriptor = open_segment(mode, max_segment_count)
         for offset in range(0, SEGMENT_BYTES, len(BATCH)):
