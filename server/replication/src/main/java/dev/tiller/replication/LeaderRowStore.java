@@ -252,9 +252,7 @@ final class LeaderRowStore extends AbstractRowStore {
       loop.eventLoop.execute(() -> guardedCallback.accept(new ScanResult(List.of(), null)));
       return;
     }
-    if (RowKey.isListTable(from.table())) {
-      rows.committedEntries.applyListMutations();
-    } else {
+    if (!RowKey.isListTable(from.table())) {
       long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
       rows.committedEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
     }

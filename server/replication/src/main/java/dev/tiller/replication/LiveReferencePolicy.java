@@ -16,11 +16,6 @@ record LiveReferencePolicy(OpenStorage storage, DiskMonitor disk, long bufferByt
   private static final int MIN_COPY_COUNT = 256;
 
   @Override
-  public boolean isDurable(long recordPosition) {
-    return recordPosition < storage.getWal().getDurablePosition();
-  }
-
-  @Override
   public void onValuesReferenced(long sizeBytes) {
     storage.getWal().recordReferencedBytes(sizeBytes);
   }

@@ -221,6 +221,19 @@ class ListTest {
   }
 
   @Test
+  void valuesThatAreFlushedLateAreReadableAndNotCopied() {
+    cluster.awaitCheckpoints();
+    leader.flushThread.pause();
+    insertRows(ROWS.subList(0, 2));
+    assertThat(scanRows()).isEqualTo(ROWS.subList(0, 2));
+
+    leader.flushThread.resume();
+    cluster.awaitCheckpoints();
+
+    assertThat(countStoredBytes(leader)).isEqualTo(2 * 20);
+  }
+
+  @Test
   void cutKeepsTheValuesThatAreDeletedLater() throws IOException {
     storeBacklog();
     commitBatch(store -> store.getCutClock().raiseNumber(1));

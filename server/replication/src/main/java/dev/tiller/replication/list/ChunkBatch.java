@@ -1,5 +1,7 @@
 package dev.tiller.replication.list;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
@@ -8,11 +10,13 @@ import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
 import dev.tiller.storage.wal.PayloadRange;
-import dev.tiller.storage.wal.SegmentReferences;
+import dev.tiller.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +32,19 @@ final class ChunkBatch {
   private static final int MAX_POINT_DELETIONS = 4096;
 
   private final CheckpointReader store;
-  private final SegmentReferences segments;
+  private final WriteAheadLog wal;
+  private final ValueReader valueReader;
   private final CheckpointBatch output;
   private final Set<ByteString> changedPrefixes = new HashSet<>();
 
   /** The rows that were put last, which may be followed by more of their list. */
   private @Nullable ListBuffer openList;
 
-  ChunkBatch(CheckpointReader store, SegmentReferences segments, CheckpointBatch output) {
+  ChunkBatch(
+      CheckpointReader store, WriteAheadLog wal, ValueReader valueReader, CheckpointBatch output) {
     this.store = store;
-    this.segments = segments;
+    this.wal = wal;
+    this.valueReader = valueReader;
     this.output = output;
   }
 
@@ -48,7 +55,7 @@ final class ChunkBatch {
             ListKeys.getPrefix(put.key()),
             new ListRow(ListKeys.getPosition(put.key()), put.value(), null));
       } else {
-        putChunk(
+        putNewChunk(
             ListKeys.getPrefix(ListKeys.toChunkKey(put.key())),
             ListChunk.decode(new KeyValue(put.key(), put.value())));
       }
@@ -85,6 +92,32 @@ final class ChunkBatch {
     return changedPrefixes;
   }
 
+  /**
+   * Copies the values whose records are not durable, because a crash could keep the chunk and lose
+   * them. Waiting for the WAL could deadlock: on a full disk, the WAL waits for this checkpoint.
+   */
+  private void putNewChunk(ByteString prefix, ListChunk chunk) {
+    long durablePosition = wal.getDurablePosition();
+    Predicate<ListRow> isUnflushed =
+        row ->
+            row.reference() != null && row.reference().range().recordPosition() >= durablePosition;
+    List<ListRow> rows = chunk.listRows();
+    List<ListRow> unflushedRows = rows.stream().filter(isUnflushed).toList();
+    if (unflushedRows.isEmpty()) {
+      putChunk(prefix, chunk);
+      return;
+    }
+    Iterator<@Nullable ByteString> values =
+        valueReader.readValues(unflushedRows, () -> {}).iterator();
+    for (ListRow row : rows) {
+      putRow(
+          prefix,
+          isUnflushed.test(row)
+              ? new ListRow(row.position(), requireNonNull(values.next()), null)
+              : row);
+    }
+  }
+
   private void putChunk(ByteString prefix, ListChunk chunk) {
     changedPrefixes.add(prefix);
     List<PayloadRange> ranges = new ArrayList<>();
@@ -95,7 +128,8 @@ final class ChunkBatch {
     }
     ByteString key = ListKeys.createKey(prefix, chunk.getEndPosition() - 1);
     output.putWeighted(key, chunk.encode(), chunk.getValueBytes());
-    output.put(ListKeys.toSummaryKey(key), ChunkSummary.encode(segments.addReferences(ranges)));
+    output.put(
+        ListKeys.toSummaryKey(key), ChunkSummary.encode(wal.getReferences().addReferences(ranges)));
   }
 
   private void trimList(ByteString lastKey) {

@@ -110,7 +110,7 @@ public final class ListStore implements CheckpointStore {
   /** Stores the values in their chunks. Skips changed chunks, and returns the copied bytes. */
   public long writeSurvivors(List<Survivors> chunks) {
     CheckpointBatch batch = new CheckpointBatch();
-    ChunkBatch chunkBatch = new ChunkBatch(store, wal.getReferences(), batch);
+    ChunkBatch chunkBatch = new ChunkBatch(store, wal, valueReader, batch);
     long copiedBytes = 0;
     for (Survivors survivors : chunks) {
       ByteString key = survivors.chunk().key();
@@ -134,7 +134,7 @@ public final class ListStore implements CheckpointStore {
         batch.copyExcept(
             table -> RowKey.isListTable(table) || ListKeys.isSummaryTable(table),
             listOperations::add);
-    ChunkBatch chunkBatch = new ChunkBatch(store, wal.getReferences(), stored);
+    ChunkBatch chunkBatch = new ChunkBatch(store, wal, valueReader, stored);
     listOperations.forEach(chunkBatch::addOperation);
     chunkBatch.finishList();
     if (!stored.isEmpty()) {

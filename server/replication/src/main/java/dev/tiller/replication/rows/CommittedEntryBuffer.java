@@ -33,8 +33,6 @@ public final class CommittedEntryBuffer {
     }
   }
 
-  private record ListEntry(long index, SharedBuffer payload, PayloadLocation location) {}
-
   private final BufferStack buffers;
   private final BufferMemory memory;
   private final MutationDecoder decoder = new MutationDecoder();
@@ -46,12 +44,6 @@ public final class CommittedEntryBuffer {
 
   /** The newest entries. The others stay only so that their payloads can be read and compacted. */
   private final ArrayDeque<HeldEntry> unappliedEntries = new ArrayDeque<>(0);
-
-  /**
-   * The entries whose mutations of lists are unapplied. Nothing cancels those, so they wait only
-   * until their values are durable in the WAL.
-   */
-  private final ArrayDeque<ListEntry> listEntries = new ArrayDeque<>(0);
 
   public CommittedEntryBuffer(BufferStack buffers, BufferMemory memory) {
     this.buffers = buffers;
@@ -65,6 +57,7 @@ public final class CommittedEntryBuffer {
 
   /**
    * Retains the payload of the next committed entry that has one, and returns its split or merge.
+   * Nothing cancels its mutations of lists, so those are applied at once.
    *
    * @param time in any unit that never decreases
    */
@@ -78,7 +71,7 @@ public final class CommittedEntryBuffer {
       changesLists = changesLists || decoder.isListMutation();
     }
     if (changesLists) {
-      listEntries.add(new ListEntry(index, payload, location));
+      applyListMutations(payload, location);
     }
     HeldEntry entry = new HeldEntry(payload, firstPosition, marks.getNextPosition(), time);
     entriesByIndex.put(index, entry);
@@ -99,42 +92,26 @@ public final class CommittedEntryBuffer {
 
   /** Makes the write buffers show every entry. */
   public void applyEntries() {
-    applyListMutations();
     applyEntriesExceptNewest(0);
   }
 
-  /** Makes the write buffers show every entry's changes of lists. */
-  public void applyListMutations() {
-    applyListMutations(Long.MAX_VALUE);
-  }
-
-  /** Applies the entries up to {@code lastIndex}, and then those that are durable. */
-  private void applyListMutations(long lastIndex) {
+  private void applyListMutations(SharedBuffer payload, PayloadLocation location) {
     ReferencePolicy policy = memory.getReferencePolicy();
-    while (!listEntries.isEmpty()) {
-      ListEntry entry = listEntries.getFirst();
-      boolean isDurable = policy.isDurable(entry.location().recordPosition());
-      if (!isDurable && entry.index() > lastIndex) {
-        return;
+    int minReferencedBytes = policy.getMinValueBytes();
+    long referencedBytes = 0;
+    for (decoder.reset(payload); decoder.readMutation(); ) {
+      if (decoder.isListMutation()) {
+        buffers.applyListMutation(decoder, location, minReferencedBytes);
+        int valueBytes = decoder.getValueLength();
+        referencedBytes += valueBytes >= minReferencedBytes ? valueBytes : 0;
       }
-      listEntries.removeFirst();
-      int minReferencedBytes = isDurable ? policy.getMinValueBytes() : Integer.MAX_VALUE;
-      long referencedBytes = 0;
-      for (decoder.reset(entry.payload()); decoder.readMutation(); ) {
-        if (decoder.isListMutation()) {
-          buffers.applyListMutation(decoder, entry.location(), minReferencedBytes);
-          int valueBytes = decoder.getValueLength();
-          referencedBytes += valueBytes >= minReferencedBytes ? valueBytes : 0;
-        }
-      }
-      policy.onValuesReferenced(referencedBytes);
-      buffers.reportGrowth();
     }
+    policy.onValuesReferenced(referencedBytes);
+    buffers.reportGrowth();
   }
 
   /**
-   * Makes the write buffers show the rows that the newest {@code entryCount} entries leave alone,
-   * except in lists.
+   * Makes the write buffers show the rows that the newest {@code entryCount} entries leave alone.
    */
   public void applyEntriesExceptNewest(long entryCount) {
     while (unappliedEntries.size() > entryCount) {
@@ -156,24 +133,21 @@ public final class CommittedEntryBuffer {
   }
 
   /**
-   * Applies and releases the oldest entries while they await no deletion or flush, were added no
-   * later than {@code expiryTime}, or exceed the broker's memory for held entries.
+   * Applies and releases the oldest entries while they await no deletion, were added no later than
+   * {@code expiryTime}, or exceed the broker's memory for held entries.
    *
    * @param maxHeldBytes see {@link BufferMemory#canHoldEntries}
    * @param beforeRelease receives each entry's index
    */
   public void releaseEntries(long expiryTime, long maxHeldBytes, LongConsumer beforeRelease) {
-    applyListMutations(0);
     while (!entriesByIndex.isEmpty()) {
       long index = entriesByIndex.firstLongKey();
       HeldEntry entry = entriesByIndex.get(index);
-      boolean awaitsFlush = !listEntries.isEmpty() && listEntries.getFirst().index() == index;
       if (entry.time() > expiryTime
-          && (awaitsFlush || !marks.isSettledBefore(entry.endPosition()))
+          && !marks.isSettledBefore(entry.endPosition())
           && memory.canHoldEntries(maxHeldBytes)) {
         return;
       }
-      applyListMutations(index);
       applyEntriesExceptNewest(entriesByIndex.size() - 1);
       beforeRelease.accept(index);
       removeOldestEntry();
@@ -182,7 +156,6 @@ public final class CommittedEntryBuffer {
 
   /** Releases all entries without applying them. */
   public void discardEntries() {
-    listEntries.clear();
     unappliedEntries.clear();
     while (!entriesByIndex.isEmpty()) {
       removeOldestEntry();

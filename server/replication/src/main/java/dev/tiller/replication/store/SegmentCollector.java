@@ -19,7 +19,7 @@ public final class SegmentCollector {
    */
   private static final int MAX_SUMMARIES_PER_MS = 50;
 
-  /** Spare segments for the variation between sweeps, so that few are zero-filled anew. */
+  /** Spare segments for the variation between sweeps. Virtual disks write new blocks slowly. */
   private static final long MAX_EXTRA_SPARE_BYTES = 2L << 30;
 
   private final OpenStorage storage;

@@ -45,6 +45,22 @@ final class OpenBatch {
     return buffers[bufferIndex];
   }
 
+  /** Returns a part of a record that has been written, without the stamps. */
+  byte[] copyRange(PayloadRange range) {
+    int sectorBytes = settings.sectorBytes();
+    byte[] content = new byte[range.length()];
+    int offset = (int) (range.getStartPosition(sectorBytes) - startPosition);
+    for (int copiedBytes = 0; copiedBytes < content.length; ) {
+      offset += offset % sectorBytes == 0 ? WalFormat.STAMP_BYTES : 0;
+      int byteCount = Math.min(content.length - copiedBytes, sectorBytes - offset % sectorBytes);
+      buffers[offset / settings.bufferBytes()].get(
+          offset % settings.bufferBytes(), content, copiedBytes, byteCount);
+      copiedBytes += byteCount;
+      offset += byteCount;
+    }
+    return content;
+  }
+
   /** Returns the position of a record that the caller writes before {@link #finishWriter}. */
   long reserveRecord(int payloadBytes) {
     if (position - startPosition + payloadBytes > WalFormat.MAX_BATCH_BYTES) {

@@ -3,7 +3,7 @@ package dev.tiller.storage.wal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads parts of durable records, including released ones whose segments are referenced. */
+/** Reads parts of records, including released ones whose segments are referenced. */
 public interface PayloadSource {
   /**
    * Returns the bytes of each range, or null where the log no longer has them. It blocks, and

@@ -9,6 +9,8 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -49,6 +51,9 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
   private final List<WalAppender> appenders = new ArrayList<>();
   private OpenBatch openBatch;
 
+  /** Its buffers are valid until it is durable. */
+  private OpenBatch sealedBatch;
+
   /** Writes the last sealed batch. Whoever completes that batch runs it. */
   private volatile Runnable sealedBatchWrite = () -> {};
 
@@ -77,6 +82,7 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     this.buffers = new BatchBuffers(settings, environment.fileSystem());
     this.sealingWriter = new RecordWriter(settings);
     this.openBatch = new OpenBatch(settings, buffers, recovered.endPosition());
+    this.sealedBatch = openBatch;
     this.appendPosition = recovered.endPosition();
     this.durablePosition = recovered.endPosition();
   }
@@ -255,13 +261,45 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     }
   }
 
+  /** Reads the records that are not yet durable from memory. */
   @Override
   public List<byte @Nullable []> readRanges(List<PayloadRange> ranges, Runnable onProgress) {
+    byte[] @Nullable [] contents = new byte[ranges.size()][];
+    List<PayloadRange> durableRanges = new ArrayList<>(contents.length);
+    for (int index = 0; index < contents.length; index++) {
+      contents[index] = copyUnflushedRange(ranges.get(index));
+      if (contents[index] == null) {
+        durableRanges.add(ranges.get(index));
+      }
+    }
     ByteBuffer window = takeReadBuffer();
     try {
-      return new RangeReader(files, window).readRanges(ranges, onProgress);
+      Iterator<byte @Nullable []> durableContents =
+          new RangeReader(files, window).readRanges(durableRanges, onProgress).iterator();
+      for (int index = 0; index < contents.length; index++) {
+        if (contents[index] == null) {
+          contents[index] = durableContents.next();
+        }
+      }
+      return Arrays.asList(contents);
     } finally {
       readBuffers.add(window);
+    }
+  }
+
+  /** Returns null unless the range lies in a batch that is not durable. */
+  private byte @Nullable [] copyUnflushedRange(PayloadRange range) {
+    long position = range.recordPosition();
+    if (position < durablePosition) {
+      return null;
+    }
+    synchronized (lock) {
+      if (stopped) {
+        throw new StorageException("the WAL stopped before it flushed position " + position);
+      }
+      OpenBatch batch = position < openBatch.getStartPosition() ? sealedBatch : openBatch;
+      boolean isInBatch = range.getEndPosition(settings.sectorBytes()) <= batch.getPosition();
+      return position >= durablePosition && isInBatch ? batch.copyRange(range) : null;
     }
   }
 
@@ -334,7 +372,7 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
   }
 
   private void sealBatch() {
-    OpenBatch sealedBatch;
+    OpenBatch filledBatch;
     Batch batch;
     List<WalAppender> batchAppenders = new ArrayList<>();
     synchronized (lock) {
@@ -342,8 +380,9 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
         flushScheduled = false;
         return;
       }
-      sealedBatch = openBatch;
-      batch = sealedBatch.seal(sealingWriter);
+      filledBatch = openBatch;
+      sealedBatch = filledBatch;
+      batch = filledBatch.seal(sealingWriter);
       openBatch = new OpenBatch(settings, buffers, batch.endPosition());
       appendPosition = batch.endPosition();
       for (WalAppender appender : appenders) {
@@ -359,7 +398,7 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
             write.run();
           }
         };
-    if (sealedBatch.finishWriter()) {
+    if (filledBatch.finishWriter()) {
       sealedBatchWrite.run();
     }
   }

@@ -16,7 +16,7 @@ class SegmentReferencesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 300, 5000})
-  void readsAnyPartsOfRecordsInAnyOrder(int maxPayloadBytes) {
+  void readsAnyPartsOfRecordsInAnyOrderBeforeAndAfterTheirFlush(int maxPayloadBytes) {
     List<PayloadRange> ranges = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
       int payloadBytes = 1 + fixture.random.nextInt(maxPayloadBytes);
@@ -25,6 +25,9 @@ class SegmentReferencesTest {
       int offset = fixture.random.nextInt(payloadBytes);
       ranges.add(
           new PayloadRange(position, offset, 1 + fixture.random.nextInt(payloadBytes - offset)));
+      List<PayloadRange> newestRanges = ranges.subList(Math.max(0, index - 8), index + 1);
+      assertThat(fixture.log.readRanges(newestRanges, () -> {}))
+          .containsExactlyElementsOf(newestRanges.stream().map(this::getExpectedBytes).toList());
     }
     fixture.runAllTasks();
     Collections.shuffle(ranges, fixture.random);
