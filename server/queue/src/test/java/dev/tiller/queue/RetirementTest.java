@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
-import dev.tiller.testsupport.RecordingCall;import dev.tiller.testsupport.TestPrincipal;
+
 class RetirementTest {
   private final TestCluster cluster = new TestCluster();
   private final TestShard shard = cluster.getShard(TestCluster.TRACKING);

@@ -22,11 +22,32 @@ import org.junit.jupiter.api.Test;
 
 class PackageCycleTest {
   private static final Pattern DEPENDENCY =
-      Pattern.compile("dev\\.tiller\\.(\\S+) +-> dev\\.tiller\\.(\\S+)");
+      Pattern.compile("dev\\.tiller\\.([\\w.]+)\\S* +-> dev\\.tiller\\.([\\w.]+)");
 
   @Test
   void onlyTheListedPackagesFormCycles() throws IOException {
-    Graph<String> dependencies = readPackageDependencies();
+    Graph<String> dependencies = readDependencies("-verbose:package");
+
+    assertThat(dependencies.nodes()).contains("raft", "queue.lease", "cli");
+    assertThat(findCycles(dependencies))
+        .as("the packages in cycles; package-cycles.txt may only shrink")
+        .containsExactlyInAnyOrderElementsOf(
+            Resources.readLines(Resources.getResource("package-cycles.txt"), UTF_8));
+  }
+
+  @Test
+  void replicationHasNoClassCycle() {
+    Graph<String> dependencies = readDependencies("-verbose:class");
+    List<String> classNames =
+        dependencies.nodes().stream()
+            .filter(name -> name.matches("replication\\.[A-Z].*"))
+            .toList();
+
+    assertThat(classNames).contains("replication.Replica");
+    assertThat(findCycles(Graphs.inducedSubgraph(dependencies, classNames))).isEmpty();
+  }
+
+  private static Set<String> findCycles(Graph<String> dependencies) {
     Graph<String> reversed = Graphs.transpose(dependencies);
     Set<String> cycles = new TreeSet<>();
     for (String name : dependencies.nodes()) {
@@ -36,17 +57,13 @@ class PackageCycleTest {
         cycles.add(String.join(" ", cycle));
       }
     }
-
-    assertThat(dependencies.nodes()).contains("raft", "queue.lease", "cli");
-    assertThat(cycles)
-        .as("the packages in cycles; package-cycles.txt may only shrink")
-        .containsExactlyInAnyOrderElementsOf(
-            Resources.readLines(Resources.getResource("package-cycles.txt"), UTF_8));
+    return cycles;
   }
 
-  private static Graph<String> readPackageDependencies() {
+  /** A nested class counts as its top-level class. */
+  private static Graph<String> readDependencies(String levelOption) {
     List<String> arguments =
-        new ArrayList<>(List.of("-verbose:package", "-e", "dev\\.tiller\\..*"));
+        new ArrayList<>(List.of(levelOption, "-filter:none", "-e", "dev\\.tiller\\..*"));
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       if (entry.matches(".*/(target/classes|tiller-[^/]*\\.jar)")) {
         arguments.add(entry);
