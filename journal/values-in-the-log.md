@@ -88,6 +88,5 @@ patch, the disk's reads averaged 12-60 KB. `tiller scenario cold-drain --scale 0
 
 ## What remains
 
-- New segments are still zero-filled, so a growing backlog writes its bytes twice. Java 17 has no `fallocate`, and a sparse file could lack space in the middle of a flush.
-- A message that changes shards is also logged twice in its source's outbox, which is about a quarter of the bytes.
+- New segments were still zero-filled, and the outbox was wrongly blamed for a quarter of the bytes. [A later entry](bytes-of-a-backlog.md) has both.
 - Values that a replica received in a snapshot are in blob files, as before.
