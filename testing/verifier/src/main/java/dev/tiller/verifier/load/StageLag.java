@@ -12,6 +12,9 @@ public final class StageLag {
 
   private boolean started;
 
+  /** Also applies to the messages beyond the expected count, which the lag has delayed too. */
+  private long lastDueUs;
+
   /** Creates the lag of the workers that handle {@code trafficShare} of the stage's messages. */
   public StageLag(LoadPlan plan, int stageIndex, Part part, double trafficShare) {
     List<Stage> earlierStages = plan.workload().stages().subList(0, stageIndex);
@@ -33,11 +36,10 @@ public final class StageLag {
       cursor.advanceBy(1);
     }
     started = true;
-    if (!cursor.hasSend()) {
-      return 0;
+    if (cursor.hasSend()) {
+      lastDueUs = cursor.getScheduledUs() + totalLagUs;
+      cursor.advanceBy(1);
     }
-    long endUs = cursor.getScheduledUs() + totalLagUs;
-    cursor.advanceBy(1);
-    return endUs;
+    return lastDueUs;
   }
 }

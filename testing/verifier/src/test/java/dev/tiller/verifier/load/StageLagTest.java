@@ -24,7 +24,7 @@ class StageLagTest {
 
   @Test
   void handlersEndOneLagAfterTheirSends() throws JsonProcessingException {
-    assertThat(listHandlerTimesMs(0, 1000, 4)).containsExactly(9500, 10_500, 11_500, 7);
+    assertThat(listHandlerTimesMs(0, 1000, 4)).containsExactly(9500, 10_500, 11_500, 11_500);
   }
 
   @Test
