@@ -56,7 +56,7 @@ public final class ControllerService implements ShardService {
     this.meters = meters;
     loop = new StoppableLoop(context.loop());
     store = new MetadataStore(context.store(), settings);
-    store.loadRecords(this::onLoaded);
+    store.loadRecords(loop, this::onLoaded);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tiller.controller.service;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.RefusalException;
@@ -18,9 +20,12 @@ import dev.tiller.protocol.wire.Quota;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
-import java.util.ArrayList;
-import java.util.Comparator;
+import dev.tiller.transport.EventLoop;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The controller's copy of the metadata and its rows. A write is visible in memory at once, so
@@ -29,6 +34,7 @@ import java.util.List;
  */
 final class MetadataStore {
   private static final int MAX_SCAN_BYTES = 1 << 20;
+  private static final int MAX_RECORDS_PER_TASK = 1024;
 
   private final RowStore rows;
   private final ControlSettings settings;
@@ -44,8 +50,12 @@ final class MetadataStore {
     return metadata;
   }
 
-  void loadRecords(Runnable onLoaded) {
-    scanRecords(RowKey.of(RecordKeys.TABLE, RouteKeys.CONTROLLER_KEY), new ArrayList<>(), onLoaded);
+  void loadRecords(EventLoop loop, Runnable onLoaded) {
+    NavigableMap<Long, MetadataRecord> recordsByVersion = new TreeMap<>();
+    scanRecords(
+        RowKey.of(RecordKeys.TABLE, RouteKeys.CONTROLLER_KEY),
+        recordsByVersion,
+        () -> applyRecords(recordsByVersion.values().iterator(), loop, onLoaded));
   }
 
   /**
@@ -127,7 +137,8 @@ final class MetadataStore {
     lastWrittenBatch = rows.getOpenBatch();
   }
 
-  private void scanRecords(RowKey from, List<MetadataRecord> records, Runnable onLoaded) {
+  private void scanRecords(
+      RowKey from, Map<Long, MetadataRecord> recordsByVersion, Runnable onScanned) {
     RowKey end = RowKey.of(RecordKeys.TABLE, RouteKeys.CONTROLLER_KEY + 1);
     rows.scan(
         from,
@@ -135,18 +146,34 @@ final class MetadataStore {
         settings.metadataPageSize(),
         MAX_SCAN_BYTES,
         page -> {
-          page.rows().forEach(row -> records.add(parseRecord(row)));
+          for (Row row : page.rows()) {
+            MetadataRecord record = parseRecord(row);
+            recordsByVersion.put(record.getVersion(), record);
+          }
           RowKey nextKey = page.nextKey();
           if (nextKey != null) {
-            scanRecords(nextKey, records, onLoaded);
-            return;
+            scanRecords(nextKey, recordsByVersion, onScanned);
+          } else {
+            onScanned.run();
           }
-          records.sort(Comparator.comparingLong(MetadataRecord::getVersion));
-          if (!metadata.applyUpdate(new MetadataUpdate(records, true))) {
-            throw new IllegalStateException("the controller's shard has no metadata rows");
-          }
-          onLoaded.run();
         });
+  }
+
+  /**
+   * Applies one slice per task. Otherwise: (1) a large catalog blocks the loop; (2) the followers
+   * elect another leader; (3) its load blocks its own loop in turn.
+   */
+  private void applyRecords(Iterator<MetadataRecord> records, EventLoop loop, Runnable onLoaded) {
+    int sliceSize = Math.min(settings.metadataPageSize(), MAX_RECORDS_PER_TASK);
+    List<MetadataRecord> slice = Lists.newArrayList(Iterators.limit(records, sliceSize));
+    if (!metadata.applyUpdate(new MetadataUpdate(slice, false))) {
+      throw new IllegalStateException("the controller's shard has no metadata rows");
+    }
+    if (records.hasNext()) {
+      loop.scheduleNanos(1, () -> applyRecords(records, loop, onLoaded));
+    } else {
+      onLoaded.run();
+    }
   }
 
   private static MetadataRecord parseRecord(Row row) {
