@@ -28,7 +28,9 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -245,6 +247,36 @@ class TailTest {
     assertThat(shard.countRows(Tables.KEY)).isEqualTo(40);
     assertThat(keys).containsExactlyInAnyOrderElementsOf(listBodies("k", 40));
     assertThat(bodies).isEqualTo(keys.stream().flatMap(key -> Stream.of(key, key)).toList());
+  }
+
+  @Test
+  void pagesOfAPeekShareScansOfTheIndexAndSeeLaterMessages() {
+    int keyCount = 4000;
+    cluster.sendToKeys(DISPATCH, "k", keyCount, 0);
+    AtomicInteger scanCount = new AtomicInteger();
+    shard.store.pauseScans(
+        key -> key.table() == Tables.TAIL_INDEX && scanCount.incrementAndGet() < 0);
+    ShardAdminRequest.Builder peek = createPeek("");
+    peek.getCursorBuilder().setRouteKey(RouteKeys.getQueueStart(DISPATCH));
+    List<String> sortedKeys =
+        listBodies("k", keyCount).stream()
+            .sorted(Comparator.comparing(key -> TestCluster.getRouteKey(DISPATCH, key)))
+            .toList();
+    List<String> expectedBodies = new ArrayList<>(sortedKeys);
+    List<String> bodies = new ArrayList<>();
+
+    int pageCount = 0;
+    for (; peek.hasCursor(); pageCount++) {
+      bodies.addAll(getBodies(readNextPage(peek)));
+      if (pageCount % 100 == 0 && bodies.size() + 10 < expectedBodies.size()) {
+        String laterKey = expectedBodies.get(bodies.size() + 10);
+        cluster.sendMessages(DISPATCH, laterKey, "later");
+        expectedBodies.add(bodies.size() + 11, "later");
+      }
+    }
+
+    assertThat(bodies).isEqualTo(expectedBodies);
+    assertThat(scanCount.get()).isLessThan(pageCount / 10);
   }
 
   @Test

@@ -192,6 +192,7 @@ public final class TailEditor {
     partition.advanceTrimPosition(position);
     keys.getQueues().editCounts(queue);
     if (position == partition.lastPosition) {
+      partition.setIndexCache(null, runtime.prefetchMemory);
       keys.getQueues().removePartition(queue, partition);
     }
   }

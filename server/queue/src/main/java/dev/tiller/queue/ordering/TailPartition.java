@@ -2,10 +2,12 @@ package dev.tiller.queue.ordering;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.TailPartitionRow;
+import dev.tiller.queue.runtime.MemoryBudget;
 import dev.tiller.shard.KeyRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a tail that has one range of route keys: a list of {@link Tables#TAIL} under the
@@ -19,6 +21,8 @@ public final class TailPartition {
       return row.value().getLength() + entry.getBaseBytes();
     }
   }
+
+  private static final int MAX_INDEX_CACHE_AGE_TICKS = 4;
 
   public final KeyRange range;
 
@@ -56,6 +60,11 @@ public final class TailPartition {
   long stragglerPosition;
 
   long nextStragglerPosition;
+
+  /** Counts as prefetched memory, until a tick finds that it has not been replaced recently. */
+  private @Nullable TailIndexCache indexCache;
+
+  private int indexCacheAgeTicks;
 
   /**
    * The admitted rows that may be referenced, from the successor of {@link #trimPosition}. A new
@@ -170,6 +179,23 @@ public final class TailPartition {
             ? new BitSet(0)
             : references.get(getIndex(position) + 1, references.length());
     trimPosition = position;
+  }
+
+  @Nullable TailIndexCache getIndexCache() {
+    return indexCache;
+  }
+
+  void setIndexCache(@Nullable TailIndexCache cache, MemoryBudget.Account memory) {
+    memory.releaseBytes(indexCache == null ? 0 : indexCache.getHeapBytes());
+    memory.addBytes(cache == null ? 0 : cache.getHeapBytes());
+    indexCache = cache;
+    indexCacheAgeTicks = 0;
+  }
+
+  void expireIndexCache(MemoryBudget.Account memory) {
+    if (indexCache != null && ++indexCacheAgeTicks > MAX_INDEX_CACHE_AGE_TICKS) {
+      setIndexCache(null, memory);
+    }
   }
 
   /** Records that {@code message} is the first that waits. */

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,13 @@ public final class TailSearch {
     DependentTask scans = new DependentTask();
     for (TailSnapshot snapshot : snapshots.values()) {
       scans.addDependency();
-      snapshot.scanKeys(this::addMessage, scans::resolveDependency);
+      LongSummaryStatistics routeKeys =
+          messagesByFingerprint.long2ObjectEntrySet().stream()
+              .filter(entry -> snapshot.partition.equals(entry.getValue().partition))
+              .mapToLong(entry -> TailIndex.getRouteKey(snapshot.partition, entry.getLongKey()))
+              .summaryStatistics();
+      snapshot.scanRange(
+          routeKeys.getMin(), routeKeys.getMax(), this::addMessage, scans::resolveDependency);
     }
     scans.start(onFound);
   }

@@ -24,6 +24,9 @@ public final class TailSnapshot {
     boolean visitMessage(long position, long fingerprint);
   }
 
+  /** The expected size of a {@link TailIndexCache}. */
+  private static final int CACHED_PAGES = 64;
+
   public final TailPartition partition;
   private final ShardRuntime runtime;
   private final long cursor;
@@ -50,6 +53,7 @@ public final class TailSnapshot {
    *     are complete
    */
   public void listKeys(RowKey from, int maxCount, BiConsumer<List<RowKey>, Long> callback) {
+    long startKey = Math.max(from.routeKey(), partition.range.start());
     // The first position of each fingerprint, by route key. The last entry is only a bound.
     TreeMap<Long, Map<Long, Long>> positions = new TreeMap<>();
     Visitor visitor =
@@ -66,8 +70,7 @@ public final class TailSnapshot {
           }
           return true;
         };
-    scanKeys(
-        visitor,
+    Runnable readKeys =
         () -> {
           long endKey =
               positions.size() > maxCount
@@ -82,12 +85,77 @@ public final class TailSnapshot {
                   firstPositions,
                   collector::addKey,
                   () -> callback.accept(collector.keys, collector.endKey));
+        };
+    TailIndexCache cache = partition.getIndexCache();
+    if (cache == null || !cache.range.contains(startKey)) {
+      scanWholeIndex(startKey, visitor, readKeys);
+      return;
+    }
+    scanCache(
+        cache,
+        (position, fingerprint) ->
+            !cache.range.contains(TailIndex.getRouteKey(partition, fingerprint))
+                || visitor.visitMessage(position, fingerprint),
+        () -> {
+          if (positions.size() > maxCount || cache.range.end() == partition.range.end()) {
+            readKeys.run();
+          } else {
+            positions.clear();
+            scanWholeIndex(startKey, visitor, readKeys);
+          }
         });
+  }
+
+  /**
+   * Does {@link #scanKeys} for at least the route keys from {@code firstKey} to {@code lastKey}. It
+   * must be called in the task that created the snapshot, and ignores the visitor's result.
+   */
+  void scanRange(long firstKey, long lastKey, Visitor visitor, Runnable onEnd) {
+    TailIndexCache cache = partition.getIndexCache();
+    if (cache != null && cache.range.contains(firstKey) && cache.range.contains(lastKey)) {
+      scanCache(cache, visitor, onEnd);
+    } else {
+      scanWholeIndex(firstKey, visitor, onEnd);
+    }
   }
 
   /** Visits the messages, and then runs {@code onEnd}, possibly inline. */
   void scanKeys(Visitor visitor, Runnable onEnd) {
-    new Scan(visitor, onEnd).visitNextChunks();
+    new Scan(cursor, visitor, onEnd).visitNextChunks();
+  }
+
+  private void scanWholeIndex(long cacheStartKey, Visitor visitor, Runnable onEnd) {
+    int expectedCount = CACHED_PAGES * runtime.sizes.pageRows();
+    TailIndexCache cache =
+        TailIndexCache.create(partition, cacheStartKey, lastPosition, expectedCount);
+    fillCache(cache, cursor, addToCache(cache, visitor), onEnd);
+  }
+
+  /** Visits the cached entries, and then every message that has arrived since. */
+  private void scanCache(TailIndexCache cache, Visitor visitor, Runnable onEnd) {
+    TailIndexCache successor = cache.createSuccessor(lastPosition);
+    Visitor cachingVisitor = addToCache(successor, visitor);
+    cache.visitEntries(cachingVisitor);
+    fillCache(successor, Math.max(cursor, cache.lastPosition), cachingVisitor, onEnd);
+  }
+
+  private static Visitor addToCache(TailIndexCache cache, Visitor visitor) {
+    return (position, fingerprint) -> {
+      cache.addEntry(position, fingerprint);
+      visitor.visitMessage(position, fingerprint);
+      return true;
+    };
+  }
+
+  private void fillCache(
+      TailIndexCache cache, long afterPosition, Visitor visitor, Runnable onEnd) {
+    Runnable keepCache =
+        () -> {
+          boolean fits = !cache.hasOverflowed() && !runtime.prefetchMemory.isHalfExhausted();
+          partition.setIndexCache(fits ? cache : null, runtime.prefetchMemory);
+          onEnd.run();
+        };
+    new Scan(afterPosition, visitor, keepCache).visitNextChunks();
   }
 
   /** Receives rows in order of their route keys. */
@@ -125,13 +193,14 @@ public final class TailSnapshot {
     /** The index rows of the last read, by chunk. */
     private final Long2ObjectOpenHashMap<SharedBuffer> chunks = new Long2ObjectOpenHashMap<>();
 
-    private long position = cursor + 1;
+    private long position;
     private long endPosition = lastPosition + 1;
 
     /** The index has been read for the chunks below this one. */
     private long endChunk;
 
-    Scan(Visitor visitor, Runnable onEnd) {
+    Scan(long afterPosition, Visitor visitor, Runnable onEnd) {
+      position = afterPosition + 1;
       this.visitor = visitor;
       this.onEnd = onEnd;
     }

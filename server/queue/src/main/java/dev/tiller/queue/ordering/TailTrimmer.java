@@ -54,6 +54,7 @@ public final class TailTrimmer implements ShardComponent {
         tail.splitKeys = List.of();
       }
       for (TailPartition partition : List.copyOf(tail.partitions)) {
+        partition.expireIndexCache(runtime.prefetchMemory);
         if (startsPeriod) {
           partition.stragglerPosition = partition.nextStragglerPosition;
           partition.nextStragglerPosition = partition.cursor;
