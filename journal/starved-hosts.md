@@ -14,7 +14,7 @@ The samples of that run, of 4 s each:
 | CPU time of its threads, of four cores | 29 to 31% | 26 to 32% | Useless: the guest counts stolen time as running. This was the first design. |
 | Its loops' wait for a core | 43 to 48% | 32 to 50% | Useless for the same reason. |
 | Loop delay alone | | | Rejected: it cannot tell a broker's own load, which would overload the next leader. See [placement by capacity](placement-by-capacity.md). |
-| Stolen time in `/proc/stat` | 30 to 36% | 69 to 75% | Chosen. Of about 1,900 samples of all brokers, 18 were above 60%. |
+| Stolen time in `/proc/stat` | 30 to 36% | 69 to 75% | Chosen. Of about 2,200 samples of all brokers, 18 were above 60%. |
 
 Other processes' time on the broker's cores counts like stolen time. A broker is **starved** once 60% of its cores were withheld over 0.8 s, at most 15% were idle, and its loops were 10 ms late on average.
 The last condition excludes a batch job of low priority. A CPU quota and pauses of a few milliseconds are not detected.
