@@ -43,6 +43,27 @@ class PagingTest {
         .containsExactlyInAnyOrder("0", "1", "2", "3", "4", "5");
   }
 
+  @Test
+  void scanOfLeasesYieldsToRepeatedCommitsForALimitedTime() {
+    int leaseCount = 4000;
+    TestCluster cluster = new TestCluster();
+    cluster.sendToKeys(DISPATCH, "k", leaseCount, 0);
+    List<Grant> grants = cluster.subscribeWorker(DISPATCH, leaseCount).takeGrants();
+    cluster.failOver(DISPATCH);
+    TestShard shard = cluster.getShard(DISPATCH);
+    shard.store.pauseReads(key -> key.table() == Tables.KEY);
+
+    for (Grant grant : grants.subList(0, 100)) {
+      shard.service.onCall(
+          new RecordingCall(PackedForms.packCommit(createCommit(grant)), TestPrincipal.ADMIN));
+    }
+    cluster.loop.advanceMs(1200);
+    assertThat(cluster.metrics.activeLeases.sum()).isBetween(1L, leaseCount / 2L);
+
+    cluster.loop.advanceMs(1500);
+    assertThat(cluster.metrics.activeLeases.sum()).isGreaterThan(leaseCount / 2L);
+  }
+
   /** Each commit arrives before the reads of the previous one end. Two share an output key. */
   private static void commitInSuccessiveTasks(TestCluster cluster, List<Grant> grants, int index) {
     if (index + 1 < grants.size()) {

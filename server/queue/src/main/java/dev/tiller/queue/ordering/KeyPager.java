@@ -31,6 +31,14 @@ import org.jspecify.annotations.Nullable;
 final class KeyPager {
   private static final int MAX_CONCURRENT_SCANS = 16;
 
+  /** For how long a new leader's scans of leases yield to the commits that workers repeat. */
+  private static final int MAX_YIELD_MS = 1500;
+
+  private static final int YIELD_INTERVAL_MS = 10;
+
+  /** Scans yield while a queue's requests wait for more keys than one in this many of a page. */
+  private static final int PAGE_ROWS_PER_LOADING_KEY = 8;
+
   /**
    * A key of a page that is not in the ready list.
    *
@@ -45,6 +53,7 @@ final class KeyPager {
   private final KeyTable keys;
   private final KeyListener listener;
   private final CoalescingTimer cycleTimer;
+  private final long yieldDeadlineMs;
   private final ArrayDeque<QueueState> waitingQueues = new ArrayDeque<>();
 
   /** The queues whose next cycle starts when the backoff of a spilled key ends. */
@@ -59,6 +68,7 @@ final class KeyPager {
     this.keys = keys;
     this.listener = listener;
     cycleTimer = runtime.createTimer(this::resumeDeferredQueues);
+    yieldDeadlineMs = runtime.loop.getMonotonicMs() + MAX_YIELD_MS;
   }
 
   /**
@@ -234,9 +244,24 @@ final class KeyPager {
       queue.ageCutoff.finishCycle();
       queue.calibrateDepth();
     }
-    requestPageIfNeeded(queue);
+    long leasedCount =
+        scannedKeys.stream().filter(key -> key.row != null && key.row.hasLease()).count();
+    continueScan(queue, nextKey != null && 2 * leasedCount > scannedKeys.size());
     startScans();
     listener.onQueueChanged(queue);
+  }
+
+  /** A page of leases yields few ready keys, and would delay the reads that commits wait for. */
+  private void continueScan(QueueState queue, boolean mayYield) {
+    queue.pageRequested =
+        mayYield
+            && queue.loadingKeyCount > runtime.sizes.pageRows() / PAGE_ROWS_PER_LOADING_KEY
+            && runtime.loop.getMonotonicMs() < yieldDeadlineMs;
+    if (queue.pageRequested) {
+      runtime.scheduleTask(YIELD_INTERVAL_MS, () -> continueScan(queue, true));
+    } else {
+      requestPageIfNeeded(queue);
+    }
   }
 
   private List<ScannedKey> parseKeys(ScanResult page, Set<RowKey> evictedKeys) {
