@@ -141,10 +141,14 @@ final class StallMonitor {
               List<Replica> voters =
                   replicas.stream()
                       .filter(replica -> membership.voterIds().contains(replica.brokerId()))
-                      .filter(this::isHealthy)
+                      .filter(replica -> isHealthy(replica) && acceptsConnections(replica))
                       .toList();
               return voters.size() == membership.voterIds().size() && areAllConnected(voters);
             });
+  }
+
+  private boolean acceptsConnections(Replica replica) {
+    return !cluster.getNetwork().isRefusingConnections(replica.machine().getProcess().getHost());
   }
 
   private boolean hasWorkingLeader(List<Replica> replicas) {

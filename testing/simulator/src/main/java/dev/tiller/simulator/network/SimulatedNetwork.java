@@ -107,6 +107,10 @@ public final class SimulatedNetwork implements Network {
         && scheduler.getNowNanos() < getPath(sourceHost, targetHost).maxBlockedUntilNanos;
   }
 
+  public boolean isRefusingConnections(String host) {
+    return refusingHosts.contains(host);
+  }
+
   /** Resets and refuses the connections to {@code host}. Those that it opens keep working. */
   public void refuseConnections(String host, long durationMs) {
     refusingHosts.add(host);
