@@ -9,9 +9,15 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
   /** An overload alone builds no tail this old, because it limits the sends from its start. */
   private static final long STANDING_TAIL_AGE_MS = 3000;
 
+  /**
+   * A younger backlog limits no sends. A busy queue waits for most rounds, and limiting its sends
+   * then would leave loops idle. See journal/steady-rate.md.
+   */
+  private static final long MIN_AGE_MS = 30;
+
   @Override
   public boolean isWaitingForBroker() {
-    if (subscribers.queue.getReadyKeyCount() == 0) {
+    if (subscribers.queue.getReadyKeyCount() == 0 || isYoung()) {
       return false;
     }
     return subscribers.availableAttachments.isEmpty()
@@ -24,5 +30,10 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
   public boolean isStanding() {
     return subscribers.queue.hasTail()
         && subscribers.queue.getTailAgeMs(runtime.loop.getWallClockMs()) >= STANDING_TAIL_AGE_MS;
+  }
+
+  private boolean isYoung() {
+    return !subscribers.queue.hasTail()
+        && subscribers.backlogStartMs > runtime.loop.getMonotonicMs() - MIN_AGE_MS;
   }
 }

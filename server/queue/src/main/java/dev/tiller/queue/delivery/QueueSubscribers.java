@@ -44,7 +44,7 @@ final class QueueSubscribers {
   /** Whether the {@link GrantProbe} has this queue. */
   boolean tracked;
 
-  /** The first sample since which the queue has always had a ready key. */
+  /** The first sample or delayed grant since which the queue has always had a ready key. */
   long backlogStartMs = WaitSampler.NOT_WAITING;
 
   QueueSubscribers(QueueState queue) {
