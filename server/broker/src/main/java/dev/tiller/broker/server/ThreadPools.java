@@ -38,6 +38,8 @@ final class ThreadPools {
             new LinkedBlockingQueue<>(),
             threads,
             new ThreadPoolExecutor.DiscardPolicy());
+    // A thread that a pinned loop started would inherit its core.
+    pool.prestartAllCoreThreads();
     pools.add(pool);
     return pool;
   }
