@@ -216,7 +216,7 @@ public final class Broker {
             environment.meterRegistry());
     Relays relays =
         new Relays(
-            environment.network(),
+            environment.network().getUnmappedNetwork(),
             agent::findBrokerAddress,
             settings.router().connectTimeoutMs(),
             environment.meterRegistry());

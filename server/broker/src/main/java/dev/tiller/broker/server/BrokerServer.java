@@ -75,7 +75,7 @@ public final class BrokerServer implements AutoCloseable {
         new BrokerEnvironment(
             transport.getLoops(),
             controlTransport.getLoops().get(0),
-            new MappedNetwork(transport, this::resolveAddress),
+            new MappedNetwork(transport, advertisedAddress, this::resolveAddress),
             limits,
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),
