@@ -3,6 +3,7 @@ package dev.tiller.replication.rows;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.BufferedRow;
 import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,15 +26,12 @@ public final class BufferStack {
     buffers.add(memory.createBuffer());
   }
 
-  /** Applies {@code mutations} in order. A series must end with {@link #reportGrowth}. */
-  void applyMutations(List<RowMutation> mutations) {
-    buffers.get(0).applyMutations(mutations);
+  /** Applies the current mutation as {@code type}. A series must end with {@link #reportGrowth}. */
+  void applyMutation(MutationType type, MutationDecoder mutation) {
+    buffers.get(0).applyMutation(type, mutation);
   }
 
-  /**
-   * Applies the current mutation of a list. A value of {@code minReferencedBytes} stays at {@code
-   * location}.
-   */
+  /** Does the same for a list. A value of {@code minReferencedBytes} stays at {@code location}. */
   void applyListMutation(
       MutationDecoder mutation, PayloadLocation location, int minReferencedBytes) {
     buffers.get(0).applyListMutation(mutation, location, minReferencedBytes);

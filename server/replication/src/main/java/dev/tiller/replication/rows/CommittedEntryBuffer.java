@@ -24,9 +24,6 @@ public final class CommittedEntryBuffer {
 
   private static final int MUTATION_OVERHEAD_BYTES = 48;
 
-  /** This many mutations are applied together, which overlaps their cache misses. */
-  private static final int MAX_GROUP_SIZE = 32;
-
   private record HeldEntry(SharedBuffer payload, long firstPosition, long endPosition, long time) {
     long getOverheadBytes() {
       return ENTRY_OVERHEAD_BYTES + MUTATION_OVERHEAD_BYTES * (endPosition - firstPosition);
@@ -36,7 +33,6 @@ public final class CommittedEntryBuffer {
   private final BufferStack buffers;
   private final BufferMemory memory;
   private final MutationDecoder decoder = new MutationDecoder();
-  private final List<RowMutation> group = new ArrayList<>();
   private final MutationMarks marks = new MutationMarks();
   private final PayloadCompactor compactor = new PayloadCompactor(marks, decoder);
   private final Long2ObjectLinkedOpenHashMap<HeldEntry> entriesByIndex =
@@ -121,13 +117,9 @@ public final class CommittedEntryBuffer {
         MutationType type =
             decoder.isOmitted() ? null : marks.resolveMutation(position, decoder.getType());
         if (type != null && !decoder.isListMutation()) {
-          group.add(new RowMutation(type, decoder));
-          if (group.size() == MAX_GROUP_SIZE) {
-            applyGroup();
-          }
+          buffers.applyMutation(type, decoder);
         }
       }
-      applyGroup();
       buffers.reportGrowth();
     }
   }
@@ -178,11 +170,6 @@ public final class CommittedEntryBuffer {
   public void trimCapacity() {
     marks.trimCapacity();
     decoder.clear();
-  }
-
-  private void applyGroup() {
-    buffers.applyMutations(group);
-    group.clear();
   }
 
   private void removeOldestEntry() {

@@ -3,6 +3,7 @@ package dev.tiller.replication.rows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.mutation.ByteArrays;
+import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -23,32 +24,33 @@ final class RowRecords {
     return arena.getSizeBytes();
   }
 
-  /** Copies the key and value of {@code mutation}, and returns their address. */
-  int addRecord(MutationType type, RowMutation mutation) {
-    int address = arena.allocateBlock(HEADER_BYTES + mutation.keyLength + mutation.valueLength);
+  /** Copies the key and value of the decoder's current mutation, and returns their address. */
+  int addRecord(MutationType type, MutationDecoder mutation) {
+    int address =
+        arena.allocateBlock(HEADER_BYTES + mutation.getKeyLength() + mutation.getValueLength());
     overwriteRecord(address, type, mutation);
     return address;
   }
 
-  void overwriteRecord(int address, MutationType type, RowMutation mutation) {
-    int keyLength = mutation.keyLength;
-    int valueLength = mutation.valueLength;
+  void overwriteRecord(int address, MutationType type, MutationDecoder mutation) {
+    int keyLength = mutation.getKeyLength();
+    int valueLength = mutation.getValueLength();
     byte[] chunk = arena.getChunk(address);
     int offset = Arena.getOffset(address);
     ByteArrays.putInt(chunk, offset, valueLength);
     ByteArrays.putUnsignedShort(chunk, offset + KEY_LENGTH_OFFSET, keyLength);
     chunk[offset + TYPE_OFFSET] = type.getCode();
     int keyOffset = offset + HEADER_BYTES;
-    SharedBuffer payload = mutation.payload;
-    payload.getBytes(mutation.keyOffset, chunk, keyOffset, keyLength);
-    payload.getBytes(mutation.valueOffset, chunk, keyOffset + keyLength, valueLength);
+    SharedBuffer payload = mutation.getPayload();
+    payload.getBytes(mutation.getKeyOffset(), chunk, keyOffset, keyLength);
+    payload.getBytes(mutation.getValueOffset(), chunk, keyOffset + keyLength, valueLength);
   }
 
-  /** Returns whether {@link #overwriteRecord} may put {@code mutation} into this record. */
-  boolean canOverwriteRecord(int address, RowMutation mutation) {
-    int prefixBytes = HEADER_BYTES + mutation.keyLength;
+  /** Returns whether {@link #overwriteRecord} may put the current mutation into this record. */
+  boolean canOverwriteRecord(int address, MutationDecoder mutation) {
+    int prefixBytes = HEADER_BYTES + mutation.getKeyLength();
     return Arena.getBlockBytes(prefixBytes + getValueLength(address))
-        == Arena.getBlockBytes(prefixBytes + mutation.valueLength);
+        == Arena.getBlockBytes(prefixBytes + mutation.getValueLength());
   }
 
   void removeRecord(int address) {

@@ -1,6 +1,7 @@
 package dev.tiller.replication.rows;
 
 import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
@@ -87,28 +88,19 @@ final class TableBuffer {
     return () -> index.iterateKeys(fromKey, toKey);
   }
 
-  /** Loads the first slot for {@code hash} into the CPU's cache, and returns it. */
-  long prefetchSlot(int hash) {
-    return slots[hash & (slots.length - 1)];
-  }
-
-  /** Does the same for that slot's record, if it has {@code hash}. */
-  long prefetchRecord(int hash) {
-    long slot = prefetchSlot(hash);
-    return slot != EMPTY_SLOT && getHash(slot) == hash ? records.getKeyPrefix((int) slot) : 0;
-  }
-
   /** A record keeps the type INSERT for as long as no older version of its row exists anywhere. */
-  void applyMutation(RowMutation mutation) {
-    int hash = mutation.hash;
-    int slotIndex = findSlotIndex(hash, mutation.payload, mutation.keyOffset, mutation.keyLength);
+  void applyMutation(MutationType mutationType, MutationDecoder mutation) {
+    SharedBuffer payload = mutation.getPayload();
+    int hash =
+        RowKeys.computeHash(hashSeed, payload, mutation.getKeyOffset(), mutation.getKeyLength());
+    int slotIndex = findSlotIndex(hash, payload, mutation.getKeyOffset(), mutation.getKeyLength());
     if (slots[slotIndex] == EMPTY_SLOT) {
-      addRow(slotIndex, mutation);
+      addRow(slotIndex, hash, mutationType, mutation);
       return;
     }
     int address = (int) slots[slotIndex];
     boolean wasInserted = records.hasType(address, MutationType.INSERT);
-    boolean isDeletion = mutation.type == MutationType.DELETE;
+    boolean isDeletion = mutationType == MutationType.DELETE;
     if (wasInserted && isDeletion) {
       removeRow(slotIndex);
       return;
@@ -123,7 +115,7 @@ final class TableBuffer {
     }
   }
 
-  private int addRecord(MutationType type, RowMutation mutation) {
+  private int addRecord(MutationType type, MutationDecoder mutation) {
     int address = records.addRecord(type, mutation);
     if (orderedIndex != null) {
       orderedIndex.addAddress(address);
@@ -138,8 +130,8 @@ final class TableBuffer {
     records.removeRecord(address);
   }
 
-  private void addRow(int slotIndex, RowMutation mutation) {
-    slots[slotIndex] = createSlot(mutation.hash, addRecord(mutation.type, mutation));
+  private void addRow(int slotIndex, int hash, MutationType type, MutationDecoder mutation) {
+    slots[slotIndex] = createSlot(hash, addRecord(type, mutation));
     if (++rowCount > slots.length / 2) {
       growSlots();
     }

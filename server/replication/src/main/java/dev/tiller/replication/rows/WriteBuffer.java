@@ -27,9 +27,6 @@ public final class WriteBuffer {
   private final Int2ObjectMap<ListTableBuffer> listTables = new Int2ObjectArrayMap<>();
   private long sizeBytes;
 
-  @SuppressWarnings("unused") // It keeps the compiler from removing the loads that prefetch.
-  private long prefetchSum;
-
   /** Creates an empty buffer. Clients choose keys, so they must not know {@code hashSeed}. */
   public WriteBuffer(long hashSeed) {
     this.hashSeed = hashSeed;
@@ -65,7 +62,7 @@ public final class WriteBuffer {
       if (isListMutation) {
         applyListMutation(decoder, PayloadLocation.UNKNOWN, Integer.MAX_VALUE);
       } else {
-        applyMutations(List.of(new RowMutation(decoder.getType(), decoder)));
+        applyMutation(decoder.getType(), decoder);
       }
     }
   }
@@ -84,41 +81,16 @@ public final class WriteBuffer {
     return table == null ? List.of() : table.getListsFrom(key);
   }
 
-  /** Each step before the last is a loop of independent loads, so their cache misses overlap. */
-  void applyMutations(List<RowMutation> mutations) {
-    long sum = 0;
-    for (int index = 0; index < mutations.size(); index++) {
-      RowMutation mutation = mutations.get(index);
-      sum += mutation.keyLength == 0 ? 0 : mutation.payload.getByte(mutation.keyOffset);
-    }
-    for (int index = 0; index < mutations.size(); index++) {
-      mutations.get(index).readKey(hashSeed);
-    }
-    for (int index = 0; index < mutations.size(); index++) {
-      RowMutation mutation = mutations.get(index);
-      sum += getOrAddTable(mutation.table).prefetchSlot(mutation.hash);
-    }
-    for (int index = 0; index < mutations.size(); index++) {
-      RowMutation mutation = mutations.get(index);
-      sum += getOrAddTable(mutation.table).prefetchRecord(mutation.hash);
-    }
-    prefetchSum = sum;
-    for (int index = 0; index < mutations.size(); index++) {
-      RowMutation mutation = mutations.get(index);
-      TableBuffer table = getOrAddTable(mutation.table);
-      sizeBytes -= table.getSizeBytes();
-      table.applyMutation(mutation);
-      sizeBytes += table.getSizeBytes();
-    }
-  }
-
-  private TableBuffer getOrAddTable(int tableNumber) {
+  void applyMutation(MutationType type, MutationDecoder mutation) {
+    int tableNumber = mutation.readTable();
     TableBuffer table = tables[tableNumber];
     if (table == null) {
       table = new TableBuffer(hashSeed);
       tables[tableNumber] = table;
     }
-    return table;
+    sizeBytes -= table.getSizeBytes();
+    table.applyMutation(type, mutation);
+    sizeBytes += table.getSizeBytes();
   }
 
   /** Returns a view of a row, or null if this buffer does not determine it. */

@@ -9,7 +9,6 @@ import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.util.List;
 
 /** Encodes mutations for tests. */
 final class Payloads {
@@ -38,7 +37,7 @@ final class Payloads {
 
   static void applyMutations(BufferStack buffers, MutationDecoder decoder) {
     while (decoder.readMutation()) {
-      buffers.applyMutations(List.of(new RowMutation(decoder.getType(), decoder)));
+      buffers.applyMutation(decoder.getType(), decoder);
       buffers.reportGrowth();
     }
   }

@@ -128,7 +128,12 @@ public final class MutationDecoder {
 
   /** Checks the key and returns its table. */
   public int readTable() {
-    return RowKeys.readTable(getPayload(), keyOffset, keyLength);
+    if (keyLength < RowKeys.PREFIX_BYTES
+        || keyLength > RowKeys.MAX_KEY_BYTES
+        || !RowKeys.isTable(getPayload().getByte(keyOffset))) {
+      throw new MalformedBufferException("malformed row key of " + keyLength + " bytes");
+    }
+    return getPayload().getByte(keyOffset);
   }
 
   /** Returns whether the mutation appends to a list or trims one. It seldom reads another key. */

@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
-import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
 
 /**
@@ -48,16 +47,6 @@ public final class RowKeys {
 
   static boolean isTable(int table) {
     return table >= 1 && table <= RowKey.MAX_TABLE;
-  }
-
-  /** Checks an encoded key in a log entry, and returns its table. */
-  public static int readTable(SharedBuffer payload, int keyOffset, int keyLength) {
-    if (keyLength < PREFIX_BYTES
-        || keyLength > MAX_KEY_BYTES
-        || !isTable(payload.getByte(keyOffset))) {
-      throw new MalformedBufferException("malformed row key of " + keyLength + " bytes");
-    }
-    return payload.getByte(keyOffset);
   }
 
   static void checkTable(int table) {
