@@ -19,6 +19,12 @@ final class LoopPlanner {
   /** Followers and connections take about this fraction of the mean loop, and do not migrate. */
   private static final double FIXED_FRACTION = 0.25;
 
+  /**
+   * This many intervals outlast a compaction that shares a loop's core. A migrated shard reads its
+   * states from disk again, which costs more than such an imbalance.
+   */
+  static final int CONFIRMATION_INTERVALS = 5;
+
   /** A shard migrates at most once in this many intervals, however its load varies. */
   private static final int COOLDOWN_INTERVALS = 30;
 
@@ -50,22 +56,28 @@ final class LoopPlanner {
   private final Map<Integer, Long> cooldownEnds = new HashMap<>();
 
   private long intervalCount;
-  private List<Migration> previousCandidate = List.of();
+  private int overloadedIndex;
 
-  /** Returns no migration unless the previous interval called for one from the same loop. */
+  /** The consecutive intervals that have called for a migration from that loop. */
+  private int overloadedCount;
+
+  /** Returns no migration unless the previous intervals called for one from the same loop. */
   List<Migration> planForMeasuredLoad(List<LoopLoad> loads) {
     intervalCount++;
     cooldownEnds.values().removeIf(end -> end <= intervalCount);
     double meanUtilization = loads.stream().mapToDouble(LoopLoad::utilization).average().orElse(0);
     List<Migration> candidate =
         findBestMigrations(loads, FIXED_FRACTION * meanUtilization, cooldownEnds.keySet());
-    if (candidate.isEmpty()
-        || previousCandidate.isEmpty()
-        || candidate.get(0).sourceIndex() != previousCandidate.get(0).sourceIndex()) {
-      previousCandidate = candidate;
+    if (candidate.isEmpty()) {
+      overloadedCount = 0;
+      return candidate;
+    }
+    overloadedCount = candidate.get(0).sourceIndex() == overloadedIndex ? overloadedCount + 1 : 1;
+    overloadedIndex = candidate.get(0).sourceIndex();
+    if (overloadedCount < CONFIRMATION_INTERVALS) {
       return List.of();
     }
-    previousCandidate = List.of();
+    overloadedCount = 0;
     candidate.forEach(
         migration -> cooldownEnds.put(migration.shardId(), intervalCount + COOLDOWN_INTERVALS));
     return candidate;

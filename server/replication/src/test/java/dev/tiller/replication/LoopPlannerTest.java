@@ -17,7 +17,7 @@ class LoopPlannerTest {
 
   @Test
   void migratesTheShardThatLeavesTheLowestPeak() {
-    assertThat(planTwoIntervals(IDLE_LOOP, BUSY_LOOP)).containsExactly(new Migration(2, 1, 0));
+    assertThat(planUntilConfirmed(IDLE_LOOP, BUSY_LOOP)).containsExactly(new Migration(2, 1, 0));
   }
 
   @Test
@@ -25,35 +25,38 @@ class LoopPlannerTest {
     LoopLoad source = new LoopLoad(0.95, Map.of(1, 550.0, 2, 450.0));
     LoopLoad target = new LoopLoad(0.6, Map.of(3, 400.0, 4, 600.0));
 
-    assertThat(planTwoIntervals(source, target))
+    assertThat(planUntilConfirmed(source, target))
         .containsExactly(new Migration(1, 0, 1), new Migration(4, 1, 0));
   }
 
   @Test
-  void ignoresALoopThatIsBusiestForOneInterval() {
-    assertThat(planner.planForMeasuredLoad(List.of(IDLE_LOOP, BUSY_LOOP))).isEmpty();
-    assertThat(planner.planForMeasuredLoad(List.of(BUSY_LOOP, IDLE_LOOP))).isEmpty();
+  void ignoresALoopThatIsBusiestForThreeIntervals() {
+    for (int count = 0; count < 12; count++) {
+      List<LoopLoad> loads =
+          count / 3 % 2 == 0 ? List.of(IDLE_LOOP, BUSY_LOOP) : List.of(BUSY_LOOP, IDLE_LOOP);
+      assertThat(planner.planForMeasuredLoad(loads)).isEmpty();
+    }
   }
 
   @Test
   void choosesAnotherShardThanTheOneThatJustMigrated() {
-    planTwoIntervals(IDLE_LOOP, BUSY_LOOP);
+    planUntilConfirmed(IDLE_LOOP, BUSY_LOOP);
 
-    assertThat(planTwoIntervals(BUSY_LOOP, IDLE_LOOP)).containsExactly(new Migration(1, 0, 1));
+    assertThat(planUntilConfirmed(BUSY_LOOP, IDLE_LOOP)).containsExactly(new Migration(1, 0, 1));
   }
 
   @Test
   void keepsTheOnlyBusyShardOfALoop() {
     LoopLoad source = new LoopLoad(0.9, Map.of(1, 1000.0, 2, 1.0));
 
-    assertThat(planTwoIntervals(IDLE_LOOP, source)).isEmpty();
+    assertThat(planUntilConfirmed(IDLE_LOOP, source)).isEmpty();
   }
 
   @Test
   void keepsTheShardsOfALoopWithLowUtilization() {
     LoopLoad source = new LoopLoad(0.59, Map.of(1, 500.0, 2, 500.0));
 
-    assertThat(planTwoIntervals(new LoopLoad(0, Map.of()), source)).isEmpty();
+    assertThat(planUntilConfirmed(new LoopLoad(0, Map.of()), source)).isEmpty();
   }
 
   @Test
@@ -65,8 +68,10 @@ class LoopPlannerTest {
     assertThat(LoopPlanner.planForExpectedLoad(rates, Set.of(1, 2))).isEmpty();
   }
 
-  private List<Migration> planTwoIntervals(LoopLoad... loads) {
-    assertThat(planner.planForMeasuredLoad(List.of(loads))).isEmpty();
+  private List<Migration> planUntilConfirmed(LoopLoad... loads) {
+    for (int count = 1; count < LoopPlanner.CONFIRMATION_INTERVALS; count++) {
+      assertThat(planner.planForMeasuredLoad(List.of(loads))).isEmpty();
+    }
     return planner.planForMeasuredLoad(List.of(loads));
   }
 }
