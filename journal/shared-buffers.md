@@ -36,7 +36,7 @@ Afterwards the WAL copy had 1.4 to 2.2% of a profile, its checksum 0.4%, and the
 - **We expected one lock per size class to be free,** since buffers are allocated per frame. The locked methods had 2.4% of a profile,
   and 0.5% once each loop cached its free slots. One read buffer per loop took Netty's allocator from 0.7% to 0.1%. Those profiles are of
   builds that differ in other ways too. Switching the slot cache within one run at 200,000 commits/s did not resolve the gain: the loops
-  used 31.0, 28.6 and 31.9 µs per commit with it, and 28.0, 30.2 and 31.1 without. Both caches were reverted: `shared-buffers-slot-cache.patch`.
+  used 31.0, 28.6 and 31.9 µs per commit with it, and 28.0, 30.2 and 31.1 without. Both caches were reverted, and [restored later](cache-misses.md).
 - **The first leak check was wrong.** It required an idle broker to hold no buffer at some moment, but waiting requests always hold some.
   It now requires that each buffer held at the end of a simulation is released later.
 - **The read allocator kept an old fault:** one read per connection and poll. Smaller reads made it worse; `flow-control.md` has the fix.

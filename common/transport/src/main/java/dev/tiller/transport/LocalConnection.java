@@ -1,8 +1,8 @@
 package dev.tiller.transport;
 
-import java.util.Objects;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,6 @@ import dev.tiller.transport.EventLoop;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -65,7 +64,8 @@ final class ThreadScheduling {
       int nice = readNice(Path.of("/proc/thread-self")) + BACKGROUND_NICE_INCREMENT;
       for (Path thread : threads) {
         if (readName(thread).startsWith(prefix)) {
-          tryCall("setpriority", PRIO_PROCESS, Integer.parseInt(thread.getFileName().toString()), nice);
+          tryCall(
+              "setpriority", PRIO_PROCESS, Integer.parseInt(thread.getFileName().toString()), nice);
         }
       }
     } catch (IOException exception) {

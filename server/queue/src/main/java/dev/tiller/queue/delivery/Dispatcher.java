@@ -223,7 +223,8 @@ final class Dispatcher {
   }
 
   private void reportDelayedGrant(QueueSubscribers subscribers) {
-    subscribers.backlogStartMs = Math.min(subscribers.backlogStartMs, runtime.loop.getMonotonicMs());
+    subscribers.backlogStartMs =
+        Math.min(subscribers.backlogStartMs, runtime.loop.getMonotonicMs());
     runtime.flows.onGrantDelayed(
         subscribers.queue.queueId, new QueueBacklog(runtime, loader, subscribers));
   }

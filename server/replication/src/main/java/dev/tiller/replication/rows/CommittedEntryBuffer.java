@@ -6,8 +6,6 @@ import dev.tiller.shard.mutation.RangeChange;
 import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
