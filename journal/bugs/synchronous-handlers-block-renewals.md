@@ -33,8 +33,25 @@ that holds that lock for a whole lease still loses it, and each of a renewal's s
 | Python, 64 calls of 0.5 s of CPU | 30 s | 0 |
 | The same | 5 s | **41** |
 
-The last row remains open. It needs a renewer in another process, or a limit on runnable handlers that does not slow those that wait for I/O.
+## Python
+
+Two remedies were built. Each cell has the extra handler calls for 128 messages, with a concurrency of 64 and 0.25 s of CPU per call: single runs of
+at most 70 s, first on free cores and then with the worker on one core. A handler that blocks first sleeps for 0.5 s.
+
+| Remedy | Lease of 5 s | The same, blocking first | Lease of 2 s | The same, blocking first |
+|---|---|---|---|---|
+| None | 12, 34 | 0, 2 | 126, 173 | 196, 188 |
+| Lower `sys.setswitchinterval` to a hundredth of the lease per handler | 0, 0 | 0, 0 | 0, **170** | 0, **177** |
+| Start no handler while acquiring the lock is slow | 0, 0 | 0, 0 | 0, 0 (unfinished after 70 s) | **188, 128** |
+
+The shorter interval looked best on free cores. But every waiting thread wakes once per interval, so it cost the handlers 30 to 75% of their speed, failed on
+one core, and changed a setting of the whole process. The second remedy was chosen. Its prototype probed before every start; the worker now probes only at
+multiples of the safe count, and not at all while handlers take under 20 ms.
+
+Handlers that all block first pass that check, and remain a known issue. A renewer in another process would cover them. It was not built: it must stop
+when its parent is paused, and an embedded interpreter has no executable to start.
 
 ## Test
 
 In `worker.test.js`, "commits and renewals leave between synchronous handlers" fails without the time slices, and both "a lease is renewed" tests fail without the thread.
+In `test_contention.py`, 38 handlers started without the check, where the test allows 24.

@@ -11,6 +11,7 @@ from queue import Empty, SimpleQueue
 
 from ._closeable import Closeable
 from ._commits import CommitBatcher
+from ._contention import compute_safe_handler_count, is_interpreter_contended
 from ._event_loop import join_thread
 from ._messages import JsonObject, encode_json
 from ._next_receive import NO_DELIVERIES, NextReceive, Received
@@ -30,6 +31,7 @@ MAX_ISOLATION_PAUSE_S = 5.0
 # Runs that may await their commits without occupying handler slots.
 MAX_PENDING_COMMITS = 128
 COST_SMOOTHING_FACTOR = 0.2
+CONTENTION_POLL_S = 0.05
 
 
 class Worker(Closeable):
@@ -196,8 +198,21 @@ class Worker(Closeable):
 
     def _start_runs(self, runs: Iterable[Run]) -> None:
         for run in runs:
+            # Handlers that end quickly delay no renewal.
+            if self._message_cost >= 1:
+                self._wait_for_interpreter(run.lease.duration_ms / 1000)
             self._pool.submit_task(partial(self._execute_run, run))
             self._count_started_run()
+
+    def _wait_for_interpreter(self, lease_duration: float) -> None:
+        """Lets the handlers exceed each multiple of the safe count only if they leave CPU time."""
+        limit = self._handling_count
+        if limit == 0 or limit % compute_safe_handler_count(lease_duration):
+            return
+        while self._handling_count >= limit and is_interpreter_contended(lease_duration):
+            if self._stopping.is_set():
+                return
+            self._wait_until(lambda: self._handling_count < limit, CONTENTION_POLL_S)
 
     def _count_started_run(self) -> None:
         self._handling_count += 1
