@@ -51,6 +51,9 @@ final class LeaderBalancer {
     int windowMs = projection.getSettings().loadWindowMs();
     for (ProjectedBroker source : metric.listSources()) {
       long imbalanceMs = projection.trackImbalance(Imbalance.Kind.LEADER_LOAD, source.getId());
+      if (metric.isExcessHarmless(source)) {
+        imbalanceMs -= projection.getHarmlessImbalanceDelayMs();
+      }
       // A capacity falls only after a lasting saturation.
       boolean due =
           metric.getSpareCapacity(source) < 0

@@ -30,6 +30,11 @@ final class Projection {
   /** Leading the controller of this many brokers costs as much as a broker's mean load. */
   private static final double BROKERS_PER_CONTROLLER_LOAD = 300;
 
+  /** Each this many brokers add a load window to {@link #getHarmlessImbalanceDelayMs}. */
+  private static final int BROKERS_PER_DELAY_WINDOW = 10;
+
+  private static final int MAX_DELAY_WINDOW_COUNT = 15;
+
   private final PlannerSettings settings;
   private final long nowMs;
   private final double loadVariance;
@@ -103,6 +108,16 @@ final class Projection {
 
   double getMeanLeaderLoad() {
     return (totalWeight + controllerLoad) / eligibleBrokers.size();
+  }
+
+  /**
+   * Returns how much longer than a load window an imbalance must last if no work waits. Among many
+   * brokers, some are always working off the backlog of an earlier action.
+   */
+  long getHarmlessImbalanceDelayMs() {
+    int windowCount =
+        Math.min(MAX_DELAY_WINDOW_COUNT, eligibleBrokers.size() / BROKERS_PER_DELAY_WINDOW);
+    return (long) settings.loadWindowMs() * Math.max(0, windowCount - 1);
   }
 
   boolean hasMoveCapacity(ProjectedBroker broker) {

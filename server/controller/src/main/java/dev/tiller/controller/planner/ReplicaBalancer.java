@@ -28,6 +28,9 @@ final class ReplicaBalancer {
                         && (shard.needsSplit || shard.hasPlannedAction || shard.isMoving()));
     for (ProjectedBroker source : metric.listSources()) {
       long imbalanceMs = projection.trackImbalance(Imbalance.Kind.REPLICA_LOAD, source.getId());
+      if (!source.isAwaitingTraffic()) {
+        imbalanceMs -= projection.getHarmlessImbalanceDelayMs();
+      }
       if (!source.hasDegradedShard() && !(source.isAwaitingTraffic() && isPlacing)) {
         planMove(source, imbalanceMs);
       }

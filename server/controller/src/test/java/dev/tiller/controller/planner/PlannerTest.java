@@ -86,7 +86,7 @@ class PlannerTest {
     for (int shardId = 1; shardId < routes.size(); shardId++) {
       loads.put(shardId, shardId == 1 ? 220_000 : 4000 * random.nextExponential());
     }
-    runRounds(80);
+    runRounds(120);
 
     double[] leaderLoads = new double[BROKER_COUNT];
     loads.forEach((shardId, load) -> leaderLoads[routes.get(shardId).getLeaderId() - 1] += load);
