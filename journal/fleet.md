@@ -283,3 +283,22 @@ The cores were saturated (loops about 90% busy, stalls of up to 32 s), so the ru
 
 An earlier attempt with 2,000 clients per process exhausted the limit of 20,000 file descriptors. Every fourth routing refresh also opened a permanent connection, which is fixed.
 In `simulate-fleet` (12 brokers, 1,000 clients) an idle worker sends 0.41 requests/s. It still fetches the whole routing table about every 30 s.
+
+## Making a run with a lag measurable
+
+With one stage 10 s behind, 24 brokers showed stalls of 2 to 3 s in every second, and the oldest message grew older throughout. Both came from the load generator.
+The options ran once each in `simulate-fleet --brokers 9 --cost-scale 10 --rate 3000 --workers 50 --clients 100 --queues 300 --lag-ms 5000`, with stalls counted from a handler's turn.
+
+| A handler ends | Longest stall | p99 in three successive steps, s |
+|---|---|---|
+| At its turn in its process's schedule | 0.50 s | 8.1, 9.3, 9.0 |
+| **At its turn in its worker's schedule** | 0.52 s | 8.7, 10.2, 10.1 |
+| One lag after its own message was sent | 3.2 s | 19, 25, 16 |
+
+- Pacing by a message's age fills the slots with young messages of the queues that are ahead.
+- A shared schedule has no slack, so by reasoning a worker with long round trips loses turns for ever. The simulator's brokers were too similar to show that.
+- The queues of one worker had equal ages. Neighbouring workers differ, because they divide a common queue evenly and not by their shares.
+- After the last scheduled turn, the remaining messages first counted as stalled since their sends, which added 5 to 9 s to the last step.
+
+On 200 brokers, the processes with the workers of the busiest queue, and of the quietest ones, then ran out of file descriptors or reached their machines' 40,000 packets a second.
+Each process now gets ten workers from each tenth of the traffic.

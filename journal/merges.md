@@ -33,6 +33,21 @@ One run on three real brokers, without load: 100 queues with 60,000 expected sen
 The extra shard has the living `_dead-letter` queue, which a split had moved out of its first shard. New queues then accepted sends, and `cluster recover --dry-run` of two directories found no loss.
 `ShardMergeTest` covers the same case with fake brokers.
 
+With an open lease on each queue, the same run went from 28 shards to 11 between 47 and 60 s after the last deletion.
+
+## What delayed merges
+
+| Row | Delay | Now |
+|---|---|---|
+| The record of an ended lease | Up to 20 minutes | It is ignored. After a merge, every handle of the range gets `OUTCOME_UNKNOWN` anyway. |
+| The session of an open Java producer | An hour | A shard without a living queue deletes it after an idle minute. Closing idle sessions in the client was rejected, since every quiet producer would pay for a new one. |
+| A producer name, another anonymous session, an isolation lock | Its lifetime | Unchanged |
+
+A replica without rows of a retired shard was never removed if the shard's tombstone had left the metadata. Removing it by its ID could turn the replica of an unrecorded
+part into an empty one, and stop that shard. It is instead neither run nor reported while its shard counts as retired.
+
+A broker still keeps a record of each replica that it has deleted, and a shard one of each split, of tens of bytes. Deleting the first must wait until the log has no record of that shard or of the split that created it. It was not built.
+
 ## What went wrong
 
 - The poll for emptiness first wrote a log entry. A shard that stays for one producer name was then never idle, and 4 of 90 seeds could not compare its replicas.

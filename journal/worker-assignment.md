@@ -127,3 +127,33 @@ and a way for a starved shard to recruit workers that it does not know.
 Every `WRONG_SHARD` fetched the whole table: 133 KB with 4,000 shards, for each of 920 workers. The refusal cannot carry the new routes, because the parts start only after a flush.
 A router now asks for the range that it took for the shard's, and later for its table's gaps. At first these requests shared one rate limit, so 18 simultaneous splits
 stalled a queue for 1.9 s in `simulate-fleet`. With a limit for each shard the stall is 0.43 s, against 0.6 s with whole tables.
+
+## 20,000 separate clients
+
+- **Lookups.** A worker of `tidemark.json` emits to 30,000 queues, so by calculation a third of its commits waited for a lookup after 90 s, and a fifth after five minutes.
+  Beyond 256 cached IDs a commit now carries the names, and the broker resolves them. Fetching pages of the catalog was rejected: 900 KB for each client. The gain was not measured by itself.
+- **The periodic table** became a comparison of a hash of the brokers. **Wrong guess:** that refusals would correct everything else. A stopped shard refuses a request
+  without checking its range, so a client kept sending it the keys of a part. Any retriable refusal now causes a request for the shard's range, at most every 5 s.
+- **Routes in the refusal** were again not built. A split's workers are refused before the parts exist, and a later client would save one round trip for each split.
+
+One run each on real processes with 600 shards, at 2 sends/s. The counts are the kernel's for the clients' sockets, on loopback, where a table is one segment.
+
+| | Brokers; clients | Segments per second and worker | Bytes received | Connections per client |
+|---|---|---|---|---|
+| Before | 12; 2,000 | 1.53 | 772 | 5.9 |
+| After | 24; 20,000 | 1.34 | 37 | 4.5 |
+
+With 20,000 clients, two brokers had 2,900 and 4,200 connections. Their live heaps grew from 17 MB to 46 and 51 MB, of which the catalog's 6,000 queues take about 8 by the broker's estimate.
+
+### Frames of a worker with many queues
+
+`simulate-fleet --brokers 20 --cost-scale 6 --queue-zipf 0`, with 16 slots and 60 messages/s per worker. All kept up. Sends are not counted.
+
+| Queues per worker | Frames per commit, from and to the worker | Longest stall; with a lag of 5 s |
+|---|---|---|
+| 10 | 1.1, 1.9 | 0.50 s |
+| 33, the most in `tidemark.json` | 2.0, 2.7 | 0.61 s; 0.65 s |
+| 300 | About 3, 3.7 | 0.39 s; 0.40 s |
+
+A message that is alone on its connection needs one frame from the worker and two to it. With more shards than slots, a hint, a recall and its answer add two in each direction.
+Only leasing beyond the concurrency would remove those.
