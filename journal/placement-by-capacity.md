@@ -105,6 +105,23 @@ both misses. Each figure is one seed, from seed 1.
 - At 2.2 million commits/s, the three brokers with the tail had all received shards from stalled neighbours, and had 0.1 to 0.5 cores idle at worst. A
   broker's shards have only about four peers, so its load cannot spread further by transfers.
 
+## Cascades
+
+In a later run on 200 machines, the controller made about 480 changes in 150 s at 1.2 million commits/s and above. Over half relieved a broker that had under 1.5 times the fair load
+and an unreduced limit, or moved a follower. Such a broker has usually just taken a shard, and is working off its backlog. While it has spare capacity, its imbalance must now
+last 2 s per ten brokers, up to 30 s.
+
+`simulate-fleet --brokers 50 --cores 2 --cost-scale 120 --rate 450,450 --queues 300 --workers 12 --warmup 10 --duration 25 --slowdown-interval 12 --lag-ms 4000`, with seeds 1 and 2:
+
+| | Changes in 50 s | Longest stall, s |
+|---|---|---|
+| Before | 51, 70 | 2.2, 2.5 |
+| With a delay of 10 s | 38, 59 | 4.9, 2.5 |
+
+Every long stall was on a slowed broker, whose relief this does not delay. The second build also had other changes to elections, so neither difference is shown to be this rule's.
+The model of 200 brokers, which has no bursts, made 185 changes in the first minute against 190. An even skew of 1,000 brokers takes its last action over 160 s after the start, where it
+had ended before.
+
 ## Open
 
 - In the simulator at 1,200 sends/s, three seeds made 9, 36 and 47 changes in the minute after the ramp, and ended with p99 of 1.0, 2.1 and 9.5 s.
