@@ -1,5 +1,6 @@
 package dev.tiller.cli.backup;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -124,11 +125,19 @@ class BackupUnderLoadTest {
             .filter(id -> !output.replicaIds().contains(id))
             .findAny()
             .orElseThrow();
-    admin.splitShard(findShard(admin, splitKey).shardId(), splitKey).join();
-    admin.moveReplica(output.shardId(), output.leaderId(), targetId).join();
+    startWhenIdle(() -> admin.splitShard(findShard(admin, splitKey).shardId(), splitKey));
+    startWhenIdle(() -> admin.moveReplica(output.shardId(), output.leaderId(), targetId));
     return () ->
         findShard(admin, splitKey).startKey() == splitKey
             && !findShard(admin, outputKey).replicaIds().contains(output.leaderId());
+  }
+
+  /** A change that the balancer has begun, or the split, may still occupy the shard. */
+  private static void startWhenIdle(Supplier<CompletableFuture<?>> change) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsMatching(failure -> String.valueOf(failure).contains("in progress"))
+        .untilAsserted(() -> change.get().join());
   }
 
   private static ClusterStatus.Shard findShard(AdminClient admin, long routeKey) {
