@@ -31,3 +31,8 @@ A cut costs each replica one checkpoint, and its leader the compaction of the en
 
 A quarter of the seeds take backups under their faults, and restore up to two. In seeds 1 to 500, 515 backups completed and 215 were restored without a wrong state.
 Three planted bugs were caught within 120 seeds: no number on transfers, none on responses, and entries that stay held.
+
+## The IDs of delayed messages
+
+A model tester found that 108 of 7,278 restored messages had other IDs than in the old cluster, all of them delayed. They got their IDs when they became due, which was after the cut.
+They now get them when they are stored. A message in an outbox at the cut still gets a new ID: assigning it at the source would add about 25 bytes to every output of the main job.

@@ -95,3 +95,6 @@ three alternating runs, all verified. The bytes rise by 2%; CPU and latency do n
 | Disk bytes per commit | 6,604, 6,611, 6,604 | 6,716, 6,740, 6,729 |
 | Network bytes per commit | 7,213 to 7,220 | 7,338 to 7,353 |
 | p99 ms | 45, 48, 45 | 46, 39, 46 |
+
+In one run on real brokers, 2,000 keys got 189,000 commits/s with bodies of 2,500 bytes, and each commit wrote the time into its key's state. All three brokers were then killed,
+and each directory was recovered alone. The oldest state in each was 110, 99 and 106 ms older than the kill. Those messages lived about 20 ms; ones that live longer delay the third replica by up to 600 ms.

@@ -73,6 +73,12 @@ measure catching up.
 
 `f2480ec` has caught up by then at this rate. Whether pacing still slows its start at higher rates was not tested.
 
+## One busy loop
+
+24 HTTP callers with one request each kept one shard's loop at 45 to 55% of a core, while its broker used 1.4 of four cores. More load lengthens the iterations, which slows
+such callers, so the pacer held the loop there. Saving CPU time is worth a delay only if the process lacks it, so a loop now counts as at most 1.5 times as busy as the mean
+of its group. `sqs-api.md` has the runs, whose noise is as large as the gain. Evenly loaded loops are paced as before; the main job was not timed for this change.
+
 ## What is left
 
 In a profile at about 80,000 commits/s, 30% of the samples were in the kernel, 10% in write buffers and 8% in threads that read cold

@@ -16,7 +16,7 @@ The options that were not chosen were rejected by reasoning, unless a number is 
 | A shorter visibility timeout | A renewal that may move the deadline backwards. Its late copy can only end a lease early. | A nack with a delay ends the lease, so the `DeleteMessage` that may follow would be refused. |
 | Last attempts | Not isolated on queues that SQS configures | An SQS consumer fails by letting the timeout pass, which Tiller takes for a crash. Failed messages would reach the dead-letter queue at one per visibility timeout, and could be received once more than `maxReceiveCount`. |
 | A transient failure of one batch entry | The request fails with a 5xx, which the SDK repeats under the same invocation ID | In `Failed`, the application repeats the entry under a new ID, and may store it twice. |
-| The record of a retry on a standard queue | A hash of the invocation ID, the entry's ID and the content's digests | With the IDs alone, a caller that reuses one header would lose messages. |
+| The record of a retry on a standard queue | One per batch and group: a hash of the invocation ID, the entries' IDs and their digests | With the IDs alone, a caller that reuses one header would lose messages. |
 | The time of a queue's last change | The earlier of the request's date and the controller's clock | With the controller's clock, a caller that is 2 s slow cannot configure the queue that it has just created. With the caller's, a fast one excludes everyone else. |
 | A request dated before that change | 503, so that a caller that still waits repeats it with a new date | A 400 fails two legitimate callers that race across a second's boundary. |
 | A long purge | It fails after 7 s, and the retry continues | Answering first and purging in the background is a false answer if the broker stops. |
@@ -30,8 +30,8 @@ The first comparison used the SDK's error codes, and seven of eleven sequences d
 does not send `x-amzn-query-error`, from which the SDKs take the codes of the earlier XML protocol. The test now compares error types.
 ElasticMQ also answers most invalid input with `InvalidAttributeValue`, accepts an empty batch and did not match the prefix `order.*`.
 
-boto3 1.43 and Celery 5.6 from conda-forge were run once, outside CI. Celery ran 51 tasks on a standard and a FIFO queue, with `acks_late`
-and one delayed retry, and each completed once.
+boto3 1.43 and Celery 5.6 from conda-forge were run twice, outside CI. The second time, boto3 sent, received and deleted 200 messages in batches on a standard and on a
+FIFO queue. Celery ran 50 tasks on each kind, with `acks_late` and one delayed retry, and each completed once.
 
 ## Checks outside CI
 
@@ -59,3 +59,22 @@ On an idle machine, `tiller scenario sqs-batches --scale 0.6` gave these rates i
 |---|---|---|---|
 | Send | 80,800, 90,700, 98,700 | 49,400, 70,900, 70,000 | 71% |
 | Consume | 35,200, 37,800, 42,100 | 33,800, 36,400, 36,800 | 96% |
+
+## One record per batch
+
+An SQS message cost the brokers 61 µs of CPU time, and a native one 38. Each entry was a call of its own on the gateway's one client thread, with its own record.
+
+An SDK repeats a batch as a whole, so its entries now share a record and a route key. One flag per record would lose messages: if `MaximumMessageSize` rises between two
+attempts, the second has entries that the first refused. A key over the accepted entries would store the others twice. The record therefore has a bit per entry.
+
+The guess was that this would close the gap. It saved a fifth of the client thread's time, and little else was visible: no thread was saturated. The shard's loop stood at
+half of a core in both APIs, where its [pacing](loop-pacing.md#one-busy-loop) held it.
+
+Each row is one run of three rounds, on cores of their own beside other work.
+
+| Code | SQS sends/s, thousands | Ratio to native sends |
+|---|---|---|
+| A record per entry | 75, 72, 79 | 69, 62, 79% |
+| A record per batch, and reused lookups for both APIs | 69, 71, 64 | 77, 68, 70% |
+| Also no pacing | 86, 81, 109 | 108, 81, 78% |
+| Pacing only beside busy loops | 62, 88, 73 | 82, 90, 65% |

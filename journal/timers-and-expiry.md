@@ -54,7 +54,7 @@ first three seconds of the cold brokers, which had 3,397 to 4,346.
 
 ## The cost of a timer
 
-The goal was to set and cancel a million timers at 70% of the plain commit rate. **It is missed.** Three brokers and the client shared four cores of a busy machine. Each
+The goal was to set and cancel a million timers at 70% of the plain commit rate. The first version missed it. Three brokers and the client shared four cores of a busy machine. Each
 of 500,000 keys got two messages of 1 KiB.
 
 | The two commits | Commits/s | Broker CPU per message |
@@ -76,8 +76,36 @@ large gain needs fewer rows per timer.
 | No read for a new timer | Idle, but its host withheld 21 CPU seconds | 59, 69, 76% | 224,000 to 256,000 |
 | The same | Loaded | 66, 68, 72% | 140,000 to 187,000 |
 
-**The median still misses 70% narrowly,** and the gain of the second version is within the noise. It asks the filter of states before it reads a timer's row, builds row keys in
+The median still missed 70% narrowly, and the gain of the second version is within the noise. It asks the filter of states before it reads a timer's row, builds row keys in
 one array, and checks names without a regular expression, which took 2% of the loops. The rest is the three rows: checkpoints, compactions and the cancellation's read.
+
+### One row for a distant timer
+
+With plain commits at 540,000 a second, three rows reached only 42%. In a profile of both kinds of trial, timers caused 46% of the brokers' CPU time: 15% in flushes and
+compactions, 11% in checkpoints, 8% in reads, and about 12% on the loops.
+
+| Option | Verdict |
+|---|---|
+| Encode write batches without a JNI call per row | Not built. At most 3 of the 46 points. |
+| Put the content into the name's row, and keep an index row | Not built. It needs the same changes to purges, splits and recovery as the last option, for half the gain. |
+| One index row per batch, which a cancellation leaves | Not built. A timer that is reset on every message would leave garbage for up to a year. |
+| Cancel without a read | Not built. The `delayed` count and the quota need to know whether the timer existed. |
+| **Only the name's row, until a sweep indexes the timer shortly before it is due** | Chosen. A timer that does fire costs one more write of its row, and its share of the scans. |
+
+A fixed interval between sweeps would scan a timer of one day 288 times, so the lead time grows with the count. A split and a purge have all timers indexed, and then use the
+existing code, which saved a recount and a third phase of the purge's cursor.
+
+Each row is one run of three rounds, on cores of their own beside other work.
+
+| Code | Commits/s with timers, thousands | Ratio to plain commits |
+|---|---|---|
+| Three rows, tmpfs | 207, 230, 205 | 49, 42, 38% |
+| One row, tmpfs | 310, 296, 278 | 63, 53, 47% |
+| One row, disk | 284, 301, 298 | 61, 57, 58% |
+| Also written rows in the cache of states, disk | 309, 306, 320 | 75, 68, 70% |
+
+With one row, the readers still took 2.5 of 12 cores during the cancellations, at 9 µs per read. The cache helps only timers that are changed while it still has them. Plain
+commits were slower in the last run, so its gain in the ratio overstates that of the cache.
 
 ## A burst after a stall
 
