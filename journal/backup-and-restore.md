@@ -56,6 +56,19 @@ A backlog then moved into lists, whose rows went through write batches again. Th
 | Direct buffers for `SstFileWriter.put`; rejected, since JNI checks each buffer's class | 8.8, 8.5 s |
 | Comparing row keys without iterators | 7.8, 8.5 s |
 
+A backlog of 10,000 keys leaves its tail, so `restore-100` loads ordinary rows, at about 700 ns of CPU time each. Over half of that is in RocksDB's table builder and the kernel.
+The scenario had subtracted two process starts from each other; it now counts from the request, so its earlier figures are not comparable. Each row is one run of three rounds with 1.7 GB,
+on four cores of their own beside other work.
+
+| Code | Restore, MB/s | `dd`, MB/s | Ratio |
+|---|---|---|---|
+| Eight shards at once instead of four, and keys compared as arrays; not timed against four | 813, 736, 713 | 832, 1,545, 1,525 | 98, 48, 47% |
+| Also reused `DirectSlice`s, which need no call back into the JVM | 1,039, 937, 850 | 2,024, 1,278, 1,586 | 51, 73, 54% |
+| Also direct I/O (`backup-and-restore-direct-io.patch`); rejected | 950, 950, 842 | 1,367, 1,555, 2,811 | 69, 61, 30% |
+
+We had expected an eighth from direct I/O, which is the page cache's share of the profile. **Small rows are bound by CPU at about 6 million a second,** so they miss half of a disk
+that writes over 2 GB/s. What stands in the way is the builder's work per row. Bodies of 2,000 bytes on 10,000 keys reached 71, 137 and 99% of `dd`, and in tails, with direct I/O, 71 and 84%.
+
 A repeated restore without a backup ID reported success for the backup that the brokers already had, although a newer one existed. It now fails, and names both.
 
 ## Who coordinates a backup

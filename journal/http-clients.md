@@ -51,8 +51,7 @@ The guess was that the libraries would gain as much as the plain loop. They do n
 concurrently, so their period was the receive's latency, and still is. They save one request per message. A commit with outputs takes
 longer than a receive, and sharing makes the worker wait for it, so the libraries share only commits without outputs, at a concurrency of 1.
 
-A receive is a name lookup, a request for a ticket and a flush. Reusing a ticket would save a round trip, but
-[would be valid in a partition](bugs/late-subscribe.md).
+A receive was then a name lookup, a request for a ticket and a flush.
 
 `client/benchmark PORT 3000 100 1000 ROUNDS sequential` times one worker. **Python misses 600 commits/s.** The rates keep rising for tens of thousands of messages, probably while the
 brokers compile this path.
@@ -63,5 +62,24 @@ brokers compile this path.
 | TypeScript, after 18,000 commits by Python | Loaded | 522, 664, 760 | 693, 720, 1,041 |
 | TypeScript, on new brokers | Loaded | 232, 299, 430 | 319, 450, 439 |
 
-Python uses 0.6 ms of CPU per message, and 1 ms with an output. Each request takes 0.3 ms of that, mostly in `http.client`. Running the next handler on the thread that
-gets the reply would save two thread switches, and was not built.
+## Fewer steps per message
+
+| Change | Effect |
+|---|---|
+| The gateway reuses a lookup and a [ticket](bugs/late-subscribe.md) for 20 ms | Most receives are one round trip instead of three. |
+| Python reads responses itself, and sends a request in one packet | Against a mock broker, 773 µs of CPU time per message became 732, and with an output 1,444 became 1,135. |
+| At a concurrency of 1, Python runs the handler on the receiver thread | With both changes, 908 µs became 544, and 1,541 became 949, in a later sitting. |
+| Receiving messages of several keys ahead of the handler | Not built. It would multiply the rate, but a crash would count an attempt for messages that no handler saw. |
+
+**600 commits/s is still not shown.** No quiet machine was available: a `GET /healthz` alone took 130 to 350 µs.
+
+| Run, on new brokers | With an output | Without |
+|---|---|---|
+| Python before, disk, beside other work | 169, 165 | 219, 349 |
+| Python with its own reader, alternating with those | 279, 340 | 209, 365 |
+| Python with all changes, disk, beside other work | 395, 271 | 350, 317 |
+| The same on a machine of its own, whose host withheld 152 CPU seconds in 179 s | 292, 330, 539 | 471, 452, 469 |
+| TypeScript, after those | 266 | 309 |
+
+A loop of raw socket calls is no faster than the library: 357 a second on tmpfs. Its fastest 1% took 1.0 ms, the median 2.2 ms and the slowest 1% over 10 ms. A message passes through about twelve
+thread wake-ups, and the brokers used under half of their cores. The commit and the receive also share a log entry only sometimes: a message took 1.6 to 1.8 entries, ticks included.

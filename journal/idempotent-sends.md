@@ -41,6 +41,10 @@ now regroups them.
 `tiller scenario idempotent-sends` has replaced `SendBenchmark`. In one run with four cores per broker on a loaded machine, four rounds of 5 million records reached 105, 70, 46 and 84% of the
 producer's rate, or 178,000 to 363,000 sends/s. From 6 to 21 million records, the live heap grew by 2 MiB and resident memory by 127 MiB. A run on an idle machine exceeded its time limit of 130 s, and gave no figure.
 
+On a machine of its own, whose host withheld 119 CPU seconds in 210 s, the four rounds reached 64, 71, 66 and 94%, or 237,000 to 296,000 sends/s. **The median of 69% misses the target.**
+The live heap grew by 2.5 MiB, and resident memory by 134 MiB, from 1,493. In a profile, records caused a third of the brokers' CPU time: 11% in checkpoints, 9% in flushes and compactions, 3% in reads
+and about 9% on the loops. No single step has over 6%, so a larger gain needs checkpoints that bypass the memtable.
+
 ## Open
 
 If a leader's clock is ahead for a whole window and sends carry no creation time, the horizon can end up in the future. Sends with a creation

@@ -35,3 +35,8 @@ Workers nack a commit that is refused for its content, which after ten attempts 
 A scan's sum replaced the estimate, but a scan sees only committed rows. A full quota thus lost the sends in flight, and accepted more until the next scan.
 Adding the concurrent changes to the sum could count them twice. A page now waits for the earlier changes to commit, and the changes during its read widen the sum to an
 interval. The estimate moves only if it lies outside.
+
+## Cost when unused
+
+In two CPU profiles of `freight.json`, with 67,000 and 78,000 samples, 0.7% were under a method of quotas, rate limits, TTLs, timers, topics, idempotent sends, cuts or feature levels.
+That omits their effect on caches and on inlining. No build without them was timed.

@@ -103,9 +103,11 @@ Each row is one run of three rounds, on cores of their own beside other work.
 | One row, tmpfs | 310, 296, 278 | 63, 53, 47% |
 | One row, disk | 284, 301, 298 | 61, 57, 58% |
 | Also written rows in the cache of states, disk | 309, 306, 320 | 75, 68, 70% |
+| The same on a machine of its own, whose host withheld much CPU time | 253, 362, 358 | 72, 76, 68% |
 
 With one row, the readers still took 2.5 of 12 cores during the cancellations, at 9 µs per read. The cache helps only timers that are changed while it still has them. Plain
-commits were slower in the last run, so its gain in the ratio overstates that of the cache.
+commits were slower in the last run, so its gain in the ratio overstates that of the cache. **The medians are at the target, and two rounds of six are below it.**
+Timers now cause about 22% of the CPU time, half of it in checkpoints, flushes and compactions of the one row.
 
 ## A burst after a stall
 
