@@ -44,4 +44,4 @@ One run each.
 - Followers' loads are no longer even by construction. A shard that awaits its traffic joins its new leader's lightest replica set, and followers are now balanced before the traffic starts.
 - With the old limit of 12 peers, balancing could not spread one busy queue among 1,000 brokers: its leader kept 18 times the mean load. The limit is now 20.
 
-A restored cluster still has one replica set per broker, and an existing cluster keeps its placement.
+A restore uses the same replica sets. An existing cluster keeps its placement.

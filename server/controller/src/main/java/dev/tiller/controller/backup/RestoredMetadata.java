@@ -89,7 +89,7 @@ public final class RestoredMetadata {
         .setMinFencingToken(parameters.raiseCounter(stored.getMinFencingToken()));
   }
 
-  /** Gives each shard, largest first, to the replica set of a new cluster that has the least. */
+  /** Gives each shard, largest first, to the next replica set of the broker that leads the least. */
   private static List<ShardRoute> placeShards(
       ClusterRecord cluster, List<BrokerRecord> brokers, List<ShardBackup> shards) {
     List<ShardRoute> initialRoutes =
@@ -97,14 +97,15 @@ public final class RestoredMetadata {
             brokers,
             cluster.getReplicaCount(),
             ClusterMetadata.chooseControllerReplicaCount(cluster, brokers),
-            /* shardsPerBroker= */ 1);
+            InitialPlacement.STRIDE_COUNT);
     List<ShardRoute> replicaSets = initialRoutes.subList(1, initialRoutes.size());
     List<ShardBackup> queueShards = new ArrayList<>(shards.subList(1, shards.size()));
     queueShards.sort(Comparator.<ShardBackup>comparingLong(BackupReader::getSizeBytes).reversed());
     // A shard without rows may still have a high load, so it weighs a part of the mean size.
     long baseWeight =
         1 + queueShards.stream().mapToLong(BackupReader::getSizeBytes).sum() / shards.size() / 4;
-    long[] weights = new long[replicaSets.size()];
+    long[] weights = new long[brokers.size()];
+    int[] shardCounts = new int[brokers.size()];
     List<ShardRoute> routes = new ArrayList<>(List.of(initialRoutes.get(0)));
     for (ShardBackup shard : queueShards) {
       int bestIndex = 0;
@@ -112,8 +113,9 @@ public final class RestoredMetadata {
         bestIndex = weights[index] < weights[bestIndex] ? index : bestIndex;
       }
       weights[bestIndex] += baseWeight + BackupReader.getSizeBytes(shard);
+      int strideIndex = shardCounts[bestIndex]++ % InitialPlacement.STRIDE_COUNT;
       routes.add(
-          replicaSets.get(bestIndex).toBuilder()
+          replicaSets.get(bestIndex * InitialPlacement.STRIDE_COUNT + strideIndex).toBuilder()
               .setShardId(shard.getShardId())
               .setStartKey(shard.getStartKey())
               .setEndKey(shard.getEndKey())

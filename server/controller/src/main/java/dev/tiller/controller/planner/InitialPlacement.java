@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
  * equal size and three replicas, each broker has twelve. See {@code journal/replica-scatter.md}.
  */
 public final class InitialPlacement {
-  /** More peers would make more pairs of failed brokers stop a shard. */
-  private static final int STRIDE_COUNT = 3;
+  /** The replica sets that a broker leads. With more, more pairs of failures would stop a shard. */
+  public static final int STRIDE_COUNT = 3;
 
   private InitialPlacement() {}
 
