@@ -302,3 +302,19 @@ The options ran once each in `simulate-fleet --brokers 9 --cost-scale 10 --rate 
 
 On 200 brokers, the processes with the workers of the busiest queue, and of the quietest ones, then ran out of file descriptors or reached their machines' 40,000 packets a second.
 Each process now gets ten workers from each tenth of the traffic.
+
+## Where a broker's time goes with a client per worker
+
+One profile of one broker among 200, with 1,824 client connections and a lagging stage, in the run whose load generator failed.
+
+| Share of CPU samples | For |
+|---|---|
+| 40% | The loops' own code. No method has over 2.5% by itself. |
+| 21% | The loops' system calls: socket writes 10, polls 6, reads 4, wake-ups 1 |
+| 14% | RocksDB's flushes and compactions, checkpoints and reads |
+| 9% | The compiler, three minutes after the start |
+| 3% each | The log's flusher; the control loop |
+
+Six in seven frames that it had sent were not replication, and it had flushed once per 27 frames. Without system calls and the compiler, a commit would cost 30% less, so no
+single change in this table halves it. A worker's frames are [near their minimum](worker-assignment.md#frames-of-a-worker-with-many-queues) unless it has more shards than slots.
+Not built: moving a connection to the loop of its busiest shard, which would save two hand-offs for most requests, and at most the 7% of polls and wake-ups.

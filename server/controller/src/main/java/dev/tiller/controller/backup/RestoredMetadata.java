@@ -89,7 +89,9 @@ public final class RestoredMetadata {
         .setMinFencingToken(parameters.raiseCounter(stored.getMinFencingToken()));
   }
 
-  /** Gives each shard, largest first, to the next replica set of the broker that leads the least. */
+  /**
+   * Gives each shard, largest first, to the next replica set of the broker that leads the least.
+   */
   private static List<ShardRoute> placeShards(
       ClusterRecord cluster, List<BrokerRecord> brokers, List<ShardBackup> shards) {
     List<ShardRoute> initialRoutes =
