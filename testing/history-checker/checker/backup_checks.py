@@ -79,7 +79,6 @@ def check_restored_messages(model: Model) -> Violations:
                 yield f"{uid} takes effect twice after the restore", copies
             if (
                 message
-                and not message.fields["delay_ms"]  # A delayed message gets its ID when it is due.
                 and message.stored_by < restored.backup["start"]
                 and any(
                     event["message_id"] != copies[0]["message_id"]

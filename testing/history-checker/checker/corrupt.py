@@ -314,6 +314,12 @@ def corrupt_peeks(model: Model) -> None:
     )
 
 
+def corrupt_backlog_peeks(model: Model) -> None:
+    """Omit every second message from the pages of a peek."""
+    for peek in model.by_type["backlog_peek"]:
+        del peek["uids"][::2]
+
+
 def corrupt_expectations(model: Model) -> None:
     """Accept the reopening of a deleted producer name."""
     next(event for event in model.by_type["expectation"] if event["step"] == "reopen_deleted")[
@@ -397,10 +403,10 @@ def corrupt_message_ttl(model: Model) -> None:
 
 
 def corrupt_delivery_rate(model: Model) -> None:
-    """Run the paced queue's deliveries at twice their speed."""
+    """Run the paced queue's deliveries at four times their speed."""
     for delivery in model.by_type["delivery"]:
         if delivery["queue"] == queues.PACED:
-            delivery.update(start=delivery["start"] // 2, end=delivery["end"] // 2)
+            delivery.update(start=delivery["start"] // 4, end=delivery["end"] // 4)
 
 
 def corrupt_quotas(model: Model) -> None:

@@ -98,6 +98,7 @@ def compute_coverage(model: Model) -> dict[str, object]:
                     "release",
                     "renew",
                     "listing",
+                    "backlog_peek",
                     "peek",
                     "expectation",
                     "session_close",

@@ -1,5 +1,6 @@
 """Checks of the order of effects, and of when they are visible."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 import queues
@@ -137,3 +138,20 @@ def check_peeks(model: Model) -> Violations:
                     yield f"the peek shows the committed {uid}", [peek] + model.get_lease_events(
                         effect
                     )
+
+
+def check_backlog_peeks(model: Model) -> Violations:
+    """The pages of a peek show exactly once each due message that waits throughout."""
+    waiting_periods = [
+        (uid, message.stored_by, min(map(model.get_commit_start, model.effects_by_uid[uid])))
+        for uid, message in model.messages.items()
+        if message.fields["queue"] == queues.LAGGING
+        and not message.fields["delay_ms"]
+        and uid in model.effects_by_uid
+    ]
+    for peek in model.by_type["backlog_peek"]:
+        counts: Counter[str] = Counter(peek["uids"])
+        for uid, start, end in waiting_periods:
+            if start < peek["start"] and peek["end"] < end and counts[uid] != 1:
+                excerpt = [peek | {"uids": len(peek["uids"])}] + model.messages[uid].events
+                yield f"the peek shows {uid} {counts[uid]} times", excerpt

@@ -32,7 +32,8 @@ final class Backups {
 
   /** Keeps only the newest complete backup. */
   void createBackup(Random random) {
-    if (waitUntil(10_000 + random.nextInt(20_000), () -> !context.generating)) {
+    int delayMs = Math.min(10_000 + random.nextInt(20_000), context.config.durationSeconds() * 600);
+    if (waitUntil(delayMs, () -> !context.generating)) {
       return;
     }
     Path directory =

@@ -10,7 +10,7 @@ import java.util.Random;
 
 /** Faults of broker processes and their disks. */
 final class BrokerFaults {
-  private static final int DEMOTION_WAIT_MS = 10_000;
+  private static final int DEMOTION_WAIT_MS = 15_000;
 
   private final Context context;
   private final LocalCluster cluster;

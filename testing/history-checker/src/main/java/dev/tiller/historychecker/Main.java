@@ -140,6 +140,7 @@ public final class Main {
             ::injectNextFault);
     steps.put("listing", probes::listStates);
     steps.put("peek", probes::peekMessages);
+    steps.put("backlog-peek", probes::peekBacklog);
     steps.put("session-close", probes::runAnonymousSession);
     steps.put("name-lifecycle", probes::runNameLifecycle);
     steps.put("state-ttl", random -> probes.runStateTtlCycle());

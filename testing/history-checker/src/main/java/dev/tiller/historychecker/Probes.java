@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,29 @@ final class Probes {
               return true;
             });
     listing.put("keys", complete ? keys : null).recordOutcome(null);
+  }
+
+  /** Peeks at all messages of the lagging queue in pages, and repeats a page that fails. */
+  void peekBacklog(Random random) {
+    sleepMs(5000);
+    History.Event event = history.startEvent("backlog_peek");
+    List<Object> uids = new ArrayList<>();
+    AtomicReference<@Nullable String> cursor = new AtomicReference<>();
+    BooleanSupplier readPages =
+        () -> {
+          do {
+            var page =
+                messageAdmin
+                    .peekMessagePage(Queues.LAGGING, null, cursor.get(), 1 + random.nextInt(400))
+                    .join();
+            page.items().forEach(message -> uids.add(describeMessage(message).get(0)));
+            cursor.set(page.nextCursor());
+          } while (cursor.get() != null);
+          return true;
+        };
+    if (waitUntil(60_000, readPages)) {
+      event.put("uids", uids).recordOutcome(null);
+    }
   }
 
   void peekMessages(Random random) {
