@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.MessageOptions;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.TransferRecord;
@@ -103,6 +104,25 @@ class StateTtlTest {
 
     assertThat(hasState()).isTrue();
     assertThat(countRows(Tables.STATE)).isEqualTo(1);
+  }
+
+  @Test
+  void unindexedTimerKeepsTheState() {
+    setTtl(TTL_MS);
+    writeStates(2);
+    cluster.sendMessages(DISPATCH, KEY, "body");
+    worker.commit(
+        worker.takeOnlyGrant(),
+        TestCluster.createMessage(DISPATCH, KEY, "").toBuilder()
+            .setDelayMs(10 * TTL_MS)
+            .setOptions(MessageOptions.newBuilder().setTimerName("zz"))
+            .build());
+
+    cluster.loop.advanceMs(3 * TTL_MS);
+
+    assertThat(hasState()).isTrue();
+    assertThat(countRows(Tables.STATE)).isEqualTo(1);
+    assertThat(countRows(Tables.DELAYED_MESSAGE)).isZero();
   }
 
   @ParameterizedTest

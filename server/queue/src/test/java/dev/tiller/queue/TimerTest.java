@@ -267,6 +267,28 @@ class TimerTest {
   }
 
   @Test
+  void purgeRemovesDistantTimersOfAllPagesAndShards() {
+    commitTimers("first", setTimer("first", "deadline", 60_000));
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 31));
+    worker = subscribeWorker(1);
+    for (int index = 0; index < 80; index++) {
+      commitTimers("k" + index, setTimer("k" + index, "deadline", 60_000));
+    }
+    ShardAdminRequest.Builder purge =
+        ShardAdminRequest.newBuilder().setPurgeQueue(PurgeQueue.getDefaultInstance());
+
+    assertThat(
+            cluster
+                .callAdmin(RouteKeys.getQueueStart(DISPATCH), purge)
+                .getShardAdmin()
+                .getPurgedCount())
+        .isEqualTo(81);
+
+    assertThat(sumUnindexedTimerCounts()).isZero();
+    assertNoRowIsLeft();
+  }
+
+  @Test
   void workerOfThePreviousReleaseGetsATimerWithoutItsName() {
     commitTimers("k", setTimer("k", "deadline", 100));
     failOver(0);

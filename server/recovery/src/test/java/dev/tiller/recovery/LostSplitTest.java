@@ -1,13 +1,16 @@
 package dev.tiller.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.idempotency.IdempotencyTables;
 import dev.tiller.queue.rows.DelayIndexBuild;
 import dev.tiller.queue.rows.IdempotencyQueueRow;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
@@ -99,6 +102,26 @@ class LostSplitTest extends RecoveryFixture {
     assertThat(getRecoveredQueueRow(SPLIT_KEY).getMessageCount()).isEqualTo(2);
     assertThat(recoveredRows).doesNotContainKey(prepareKey);
     assertThat(listAffectedQueues()).containsExactly("left:RECENT");
+  }
+
+  @Test
+  void unindexedTimersAreCountedInThePartThatHasThem() throws IOException {
+    TimerRow.Builder timer = TimerRow.newBuilder().setRecord(ByteString.EMPTY);
+    putRow(1, createRowKey(Tables.TIMER, LEFT_KEY, "a"), timer.setDueMs(5000).build());
+    putRow(1, createRowKey(Tables.TIMER, SPLIT_KEY, "b"), timer.setDueMs(9000).build());
+    putRow(1, createRowKey(Tables.TIMER, SPLIT_KEY, "c"), timer.setDueMs(7000).build());
+    putRow(1, createRowKey(Tables.TIMER, SPLIT_KEY, "indexed"), timer.clearRecord().build());
+    addRecord(createShard(9, CHILD));
+    loseMajority(1);
+
+    recoverCluster();
+
+    assertThat(List.of(getRecoveredQueueRow(QUEUE_START), getRecoveredQueueRow(SPLIT_KEY)))
+        .extracting(
+            QueueRow::getUnindexedTimerCount,
+            QueueRow::getMinUnindexedDueMs,
+            QueueRow::getDelayedCount)
+        .containsExactly(tuple(1L, 5000L, 1L), tuple(2L, 7000L, 3L));
   }
 
   @Test

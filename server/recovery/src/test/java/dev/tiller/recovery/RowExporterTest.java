@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Header;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.rows.MessageRow;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.replication.recovery.StoppedReplica.Omissions;
@@ -28,11 +31,21 @@ class RowExporterTest extends RecoveryFixture implements RowExporter.Sink {
     survivor.rows.put(
         createRowKey(Tables.STATE, routeKey, "key"), ByteString.copyFromUtf8("booked"));
 
+    TransferRecord.Builder timer = TransferRecord.newBuilder();
+    timer.getMessageBuilder().setBody(ByteString.copyFromUtf8("timer"));
+    survivor.putRow(
+        TimerRows.createKey(routeKey, ByteString.copyFromUtf8("key"), "deadline"),
+        TimerRow.newBuilder().setDueMs(1).setRecord(timer.build().toByteString()).build());
+
     new RecoveryPlan(surveyBrokers(), 0).exportRows(this);
 
     assertThat(lines)
         .containsExactly(
-            "left/key first", "left/key second", "left/ unkeyed", "left/key state booked");
+            "left/key first",
+            "left/key second",
+            "left/ unkeyed",
+            "left/key timer",
+            "left/key state booked");
   }
 
   @Override
