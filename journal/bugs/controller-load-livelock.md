@@ -16,3 +16,5 @@ another leader, which did the same. That the outage of 50 s had this cause is li
 | 73,000 to 104,000 | 6.9 s, 5.8 s | 2.5 s, 1.7 s |
 
 These are single runs at a load average near 80. A probe that meets a starting broker waits too, which may explain the 6.8 s.
+
+**Test.** `MetadataStoreTest`, which fails if one task applies all records.

@@ -46,7 +46,7 @@ at most 70 s, first on free cores and then with the worker on one core. A handle
 
 The shorter interval looked best on free cores. But every waiting thread wakes once per interval, so it cost the handlers 30 to 75% of their speed, failed on
 one core, and changed a setting of the whole process. The second remedy was chosen. Its prototype probed before every start; the worker now probes only at
-multiples of the safe count, and not at all while handlers take under 20 ms.
+multiples of the safe count, and not at all while handlers take under 20 ms. That form had no extra call with leases of 5, 3 and 2 s on free cores, at full speed.
 
 Handlers that all block first pass that check, and remain a known issue. A renewer in another process would cover them. It was not built: it must stop
 when its parent is paused, and an embedded interpreter has no executable to start.
