@@ -17,7 +17,7 @@ a busy machine, each of three brokers had different options. Their loads differe
 | The same and `PerMethodTrapLimit=0 PerBytecodeTrapLimit=0` | 92.0 s | 54.0 s |
 
 The limits save about 16 s of CPU per start, and the loops' CPU in the last 16 s of the run was the same within 1%. The trap limits
-added nothing and were left out.
+added nothing and were left out, until [an overload showed their use](steady-tail.md#changes).
 
 ## Each option by itself
 

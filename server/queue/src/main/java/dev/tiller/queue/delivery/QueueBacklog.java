@@ -11,7 +11,7 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
 
   /**
    * A younger backlog limits no sends. A busy queue waits for most rounds, and limiting its sends
-   * then would leave loops idle. See journal/steady-rate.md.
+   * then would leave loops idle. See journal/steady-tail.md.
    */
   private static final long MIN_AGE_MS = 30;
 
