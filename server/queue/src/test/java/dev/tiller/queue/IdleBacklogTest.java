@@ -1,13 +1,18 @@
 package dev.tiller.queue;
 
+import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TIMING;
+import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.testsupport.RecordingCall;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class IdleBacklogTest {
   private static final int IDLE_KEY_COUNT = 1000;
   private static final int BURST_KEY_COUNT = 200;
+
+  /** Its queue is not loaded, so a request with it waits for a read. */
+  private static final OutgoingMessage OTHER_QUEUE_MESSAGE = createMessage(AUDIT, "k", "x");
 
   private final TestCluster cluster =
       new TestCluster(QueueServiceSettings.DEFAULT.sizes(), 4 << 20);
@@ -53,6 +61,43 @@ class IdleBacklogTest {
   }
 
   @Test
+  void sendThatWaitsForAnotherQueueReadsNoKeyOfATail() {
+    createTailBehindEvictedKeys();
+    cluster
+        .getShard(DISPATCH)
+        .store
+        .pauseReads(
+            key -> key.table() == Tables.KEY && RouteKeys.getQueueId(key.routeKey()) == DISPATCH);
+
+    RecordingCall send =
+        cluster
+            .openProducer(DISPATCH)
+            .send(1, createMessage(DISPATCH, "new", "x"), OTHER_QUEUE_MESSAGE);
+
+    assertThat(send.getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
+  void waitingSendKeepsItsOrderIfTheTailDrainsMeanwhile() {
+    createTailBehindEvictedKeys();
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    TestShard shard = cluster.getShard(DISPATCH);
+    shard.store.pauseScans(key -> key.table() == Tables.KEY);
+    shard.store.pauseReads(key -> RouteKeys.getQueueId(key.routeKey()) == AUDIT);
+    RecordingCall send =
+        producer.send(1, createMessage(DISPATCH, "idle100", "later"), OTHER_QUEUE_MESSAGE);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 10);
+    assertThat(worker.drainMessages()).contains("tail").doesNotContain("idle100");
+    assertThat(send.isEnded()).isFalse();
+
+    shard.store.resumeReads();
+    cluster.loop.runUntilIdle();
+
+    assertThat(send.getFinalResponse().hasSend()).isTrue();
+    assertThat(worker.drainMessages()).containsSubsequence("idle100", "later");
+  }
+
+  @Test
   void queueWhoseWorkerHoldsALeaseKeepsItsReadyKeys() {
     cluster.subscribeWorker(BILLING, 1);
     cluster.sendToKeys(BILLING, "slow", IDLE_KEY_COUNT, 0);
@@ -62,5 +107,12 @@ class IdleBacklogTest {
     cluster.loop.advanceMs(200 * TIMING.tickMs());
 
     assertThat(cluster.metrics.spilledKeys.count()).isZero();
+  }
+
+  private void createTailBehindEvictedKeys() {
+    cluster.sendToKeys(DISPATCH, "idle", BURST_KEY_COUNT + 50, 0);
+    cluster.loop.advanceMs(4 * TIMING.tickMs());
+    assertThat(cluster.metrics.spilledKeys.count()).isPositive();
+    cluster.sendMessages(DISPATCH, "tail", "tail");
   }
 }

@@ -2,6 +2,7 @@ package dev.tiller.queue.enqueue;
 
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.QueueTail;
 import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.runtime.DependentTask;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ public final class KeyPins {
   private final KeyTable keys;
   private final List<KeyEntry> entries = new ArrayList<>();
   private final List<TimerRows.Pin> timers = new ArrayList<>(0);
+  private final List<QueueTail> tails = new ArrayList<>(0);
 
   KeyPins(KeyTable keys) {
     this.keys = keys;
@@ -21,6 +23,11 @@ public final class KeyPins {
   public void releaseKeys() {
     entries.forEach(keys::releaseKey);
     timers.forEach(TimerRows.Pin::releaseRow);
+    tails.forEach(QueueTail::releasePin);
+  }
+
+  void addTail(QueueTail tail) {
+    tails.add(tail);
   }
 
   void addTimer(TimerRows.Pin timer) {

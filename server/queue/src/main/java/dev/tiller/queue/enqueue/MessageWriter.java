@@ -2,6 +2,7 @@ package dev.tiller.queue.enqueue;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -9,6 +10,7 @@ import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.QueueTail;
 import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.DependentTask;
@@ -89,7 +91,7 @@ public final class MessageWriter {
                 message.key().copyToByteString(),
                 message.options().getTimerName());
         pins.addTimer(editor.getTimerRows().pinRow(rowKey, operation));
-      } else {
+      } else if (!tryPinTail(pins, message)) {
         pinKey(pins, message.routeKey(), message.key(), operation);
       }
     }
@@ -149,20 +151,22 @@ public final class MessageWriter {
       remoteRecords.add(new RecordView(0, 0, message, extras));
       return;
     }
-    boolean legacyDelayed = extras != null && extras.getDelayedNumber() != 0;
-    if (!legacyDelayed
-        && message.delayMs() == 0
-        && editor.getTails().tryAppendMessage(message, extras)) {
+    if (extras != null && extras.getDelayedNumber() != 0) {
+      // Such a record has no delay of its own, so its key may not have been read.
+      recordQuotaUse(message.delayMs() > 0 ? Tables.DELAYED_MESSAGE : Tables.MESSAGE, message, 1);
+      delayedMessages.addLegacyMessage(
+          keys.getQueues().getQueue(RouteKeys.getQueueId(message.routeKey())),
+          RecordView.mergeExtras(message, extras).build());
+      return;
+    }
+    if (message.delayMs() == 0 && editor.getTails().tryAppendMessage(message, extras)) {
       recordQuotaUse(Tables.TAIL, message, 1);
       return;
     }
     KeyEntry entry = acquireKey(message.routeKey(), message.key());
     checkState(entry.isLoaded(), "the message's key is neither known nor pinned");
     recordQuotaUse(message.delayMs() > 0 ? Tables.DELAYED_MESSAGE : Tables.MESSAGE, message, 1);
-    if (legacyDelayed) {
-      delayedMessages.addLegacyMessage(
-          entry.queue, RecordView.mergeExtras(message, extras).build());
-    } else if (message.delayMs() > 0) {
+    if (message.delayMs() > 0) {
       delayedMessages.addMessage(entry.queue, RecordView.mergeExtras(message, extras));
     } else {
       editor.appendMessage(entry, message, extras);
@@ -227,6 +231,17 @@ public final class MessageWriter {
 
   private boolean isLocal(MessageView message) {
     return runtime.range.contains(message.routeKey());
+  }
+
+  private boolean tryPinTail(KeyPins pins, MessageView message) {
+    QueueTail tail =
+        message.delayMs() == 0 && isLocal(message)
+            ? editor.getTails().tryPinTail(RouteKeys.getQueueId(message.routeKey()))
+            : null;
+    if (tail != null) {
+      pins.addTail(tail);
+    }
+    return tail != null;
   }
 
   /** The synthetic key of an unkeyed message stays unused, and only pins its queue. */

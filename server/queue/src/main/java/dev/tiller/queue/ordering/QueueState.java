@@ -164,6 +164,10 @@ public final class QueueState {
     }
   }
 
+  boolean isTailPinned() {
+    return tail != null && tail.pinCount > 0;
+  }
+
   boolean needsAdmission() {
     return tail != null && (tail.waitingCount > 0 || !tail.barriers.isEmpty());
   }

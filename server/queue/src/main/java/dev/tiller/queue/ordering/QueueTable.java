@@ -137,6 +137,7 @@ public final class QueueTable {
         .removeIf(
             queue ->
                 queue.hasNoKeys()
+                    && !queue.isTailPinned()
                     && queue.getPartitions().isEmpty()
                     && runtime.catalog.isDeleted(queue.queueId));
     reportQueueCount(queues.size());

@@ -37,6 +37,9 @@ public final class QueueTail {
   long splitKeysExpireAtMs;
   long waitingCount;
 
+  /** The waiting requests' messages that have not read their keys, and so must join this tail. */
+  int pinCount;
+
   /** The hashes of the keys that have joined the tail, until {@link TailPolicy} has decided. */
   @Nullable IntOpenHashSet countedKeys;
 
@@ -83,6 +86,11 @@ public final class QueueTail {
   /** Returns the partitions in which messages wait, in ascending order. */
   public List<TailPartition> listWaitingPartitions() {
     return partitions.stream().filter(partition -> partition.getWaitingCount() > 0).toList();
+  }
+
+  /** Ends one {@link TailEditor#tryPinTail}. */
+  public void releasePin() {
+    pinCount--;
   }
 
   /** Returns whether {@code partition} must be emptied for a split. */

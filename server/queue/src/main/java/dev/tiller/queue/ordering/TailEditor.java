@@ -52,6 +52,19 @@ public final class TailEditor {
   }
 
   /**
+   * Returns the queue's tail if messages wait in it, or null. Until {@link QueueTail#releasePin},
+   * every due message joins that tail even if it has drained, so none needs a read of its key.
+   */
+  public @Nullable QueueTail tryPinTail(int queueId) {
+    QueueState queue = keys.getQueues().getQueue(queueId);
+    if (!queue.hasTail() || !queue.getTail().splitKeys.isEmpty()) {
+      return null;
+    }
+    queue.getTail().pinCount++;
+    return queue.getTail();
+  }
+
+  /**
    * Stores a due message in its queue's tail, and returns false if it must join its key instead.
    *
    * @param extras as for {@link KeyEditor#appendMessage}
@@ -59,12 +72,15 @@ public final class TailEditor {
   public boolean tryAppendMessage(MessageView view, @Nullable TransferRecord extras) {
     long routeKey = view.routeKey();
     QueueState queue = keys.getQueues().getQueue(RouteKeys.getQueueId(routeKey));
-    if (!queue.hasTail() && !policy.shouldStartTail(queue)) {
+    if (!queue.hasTail() && !queue.isTailPinned() && !policy.shouldStartTail(queue)) {
       return false;
     }
     QueueTail tail = queue.getTail();
     TailPartition partition = tail.findPartition(routeKey);
-    if (partition != null && partition.getWaitingCount() == 0 && tail.isClosed(partition)) {
+    if (partition != null
+        && partition.getWaitingCount() == 0
+        && tail.isClosed(partition)
+        && !queue.isTailPinned()) {
       return false;
     }
     if (!queue.hasTail()) {
