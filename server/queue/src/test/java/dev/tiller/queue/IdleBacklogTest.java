@@ -98,6 +98,23 @@ class IdleBacklogTest {
   }
 
   @Test
+  void loadOfFewKeysAfterTheirEvictionIsStoredWithoutATail() {
+    cluster.sendToKeys(BILLING, "leased", 250, 0);
+    cluster.subscribeWorker(BILLING, 1);
+    cluster.sendToKeys(DISPATCH, "few", 10, 0);
+    cluster.loop.advanceMs(4 * TIMING.tickMs());
+    assertThat(cluster.metrics.spilledKeys.count()).isEqualTo(9);
+
+    for (int count = 0; count < 300; count++) {
+      cluster.sendToKeys(DISPATCH, "few", 10, 0);
+      cluster.loop.advanceMs(10);
+    }
+
+    assertThat(cluster.metrics.tailMessages.count()).isZero();
+    assertThat(cluster.metrics.spilledKeys.count()).isLessThan(300);
+  }
+
+  @Test
   void queueWhoseWorkerHoldsALeaseKeepsItsReadyKeys() {
     cluster.subscribeWorker(BILLING, 1);
     cluster.sendToKeys(BILLING, "slow", IDLE_KEY_COUNT, 0);
@@ -110,7 +127,7 @@ class IdleBacklogTest {
   }
 
   private void createTailBehindEvictedKeys() {
-    cluster.sendToKeys(DISPATCH, "idle", BURST_KEY_COUNT + 50, 0);
+    cluster.sendToKeys(DISPATCH, "idle", IDLE_KEY_COUNT, 0);
     cluster.loop.advanceMs(4 * TIMING.tickMs());
     assertThat(cluster.metrics.spilledKeys.count()).isPositive();
     cluster.sendMessages(DISPATCH, "tail", "tail");

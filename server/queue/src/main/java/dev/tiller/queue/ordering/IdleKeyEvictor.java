@@ -7,7 +7,8 @@ import java.util.ArrayDeque;
 
 /**
  * Evicts the ready keys of queues that nobody consumes, so that they leave the broker's key cache
- * to the others. Each queue keeps one key, whose grant makes {@link KeyPager} load the rest.
+ * to the others. Each queue keeps one key, whose grant makes {@link KeyPager} load the rest. So
+ * does a page of further messages, unless they join a tail.
  */
 public final class IdleKeyEvictor implements ShardComponent {
   /** Eviction starts at this fraction of the cache. From a half, every queue's limits fall. */
@@ -37,6 +38,11 @@ public final class IdleKeyEvictor implements ShardComponent {
       return;
     }
     for (QueueState queue : keys.getQueues().listLoadedQueues()) {
+      if (queue.ticksWithoutGrant == 0 || queue.needsKeysForSends()) {
+        queue.idle = false;
+        queue.ticksWithoutGrant = 0;
+        queue.maxIdleMessageCount = queue.counts.getMessageCount() + runtime.sizes.pageRows();
+      }
       int idleTicks = queue.subscribed ? SUBSCRIBED_IDLE_TICKS : UNSUBSCRIBED_IDLE_TICKS;
       if (queue.getReadyKeyCount() > 1
           && queue.leaseCount == 0
@@ -51,7 +57,7 @@ public final class IdleKeyEvictor implements ShardComponent {
   private void evictKeys() {
     for (int count = 0; count < runtime.sizes.pageRows() && !idleQueues.isEmpty(); count++) {
       QueueState queue = idleQueues.element();
-      if (queue.idle && queue.getReadyKeyCount() > 1) {
+      if (queue.isIdle() && queue.getReadyKeyCount() > 1) {
         KeyEntry entry = queue.readyKeys.removeLaterKey();
         entry.inReadyList = false;
         keys.reindexKey(entry);

@@ -88,7 +88,7 @@ final class KeyPager {
   boolean admitReadyKey(KeyEntry entry) {
     QueueState queue = entry.queue;
     int limit;
-    if (queue.idle) {
+    if (queue.isIdle()) {
       limit = 1;
     } else if (!queue.ageCutoff.isActive()) {
       limit = getReadyKeyLimit();
@@ -145,7 +145,7 @@ final class KeyPager {
 
   private void requestScanIfNeeded(QueueState queue) {
     if (queue.pageRequested
-        || (queue.idle && queue.readyKeys.size() > 0)
+        || (queue.isIdle() && queue.readyKeys.size() > 0)
         || (queue.scanCursor == null && queue.nextCycleMs == QueueState.NEVER)) {
       return;
     }

@@ -69,8 +69,11 @@ public final class QueueState {
   /** A worker has subscribed. Until then, the tail stays where it is. */
   boolean subscribed;
 
-  /** {@link IdleKeyEvictor} has limited the ready list to one key, until the next grant. */
+  /** {@link IdleKeyEvictor} has found the queue idle, and it has made no grant since. */
   boolean idle;
+
+  /** The message count from which the queue needs its keys for sends. */
+  long maxIdleMessageCount;
 
   /** The ticks in which that evictor has seen ready keys, since the last grant. */
   int ticksWithoutGrant;
@@ -162,6 +165,18 @@ public final class QueueState {
     } else {
       action.run();
     }
+  }
+
+  /** Returns whether the ready list is limited to one key. */
+  boolean isIdle() {
+    return idle && !needsKeysForSends();
+  }
+
+  /** Returns whether many messages have arrived, which join their keys now or soon. */
+  boolean needsKeysForSends() {
+    boolean keepsTail =
+        tail != null && hasTail() && tail.countedKeys == null && tail.barriers.isEmpty();
+    return !keepsTail && counts.getMessageCount() >= maxIdleMessageCount;
   }
 
   boolean isTailPinned() {

@@ -40,7 +40,7 @@ final class TailPolicy {
     int readyCount = queue.getReadyKeyCount();
     int pageRows = runtime.sizes.pageRows();
     boolean lagging =
-        readyCount >= (queue.idle ? 1 : runtime.sizes.maxReadyKeys())
+        readyCount >= runtime.sizes.maxReadyKeys()
             || (readyCount > pageRows / SCARCE_MEMORY_DIVISOR
                 && runtime.cachedKeyMemory.isHalfExhausted())
             || (readyCount >= pageRows
