@@ -85,6 +85,24 @@ class ListTest {
   }
 
   @Test
+  void survivorsAreNotCopiedWhileTheBacklogDrains() {
+    Row survivor = new Row(RowKey.ofListRow(TABLE, 1, 0), ByteString.copyFrom(new byte[50]));
+    insertRows(ROWS.subList(0, 2));
+    insertRows(List.of(survivor));
+    insertRows(ROWS.subList(2, ROWS.size()));
+    overwriteReleasedSegments();
+    cluster.advanceMs(3 * TestCluster.SETTINGS.checkpoints().intervalMs());
+    double archivedBytes = follower.getMetric("wal.archived.bytes");
+
+    trimList(ROWS.get(50));
+    cluster.waitUntil(() -> follower.getMetric("wal.archived.bytes") < 0.75 * archivedBytes);
+    cluster.advanceMs(300);
+    assertThat(follower.getMetric("wal.copied.bytes")).isZero();
+
+    cluster.waitUntil(() -> follower.getMetric("wal.copied.bytes") > 0);
+  }
+
+  @Test
   void slowSweepDoesNotPostponeTheNext() {
     storeBacklog();
     follower.readThread.pause();

@@ -22,6 +22,9 @@ public final class SegmentCollector {
   /** Spare segments for the variation between sweeps. Virtual disks write new blocks slowly. */
   private static final long MAX_EXTRA_SPARE_BYTES = 2L << 30;
 
+  /** A backlog is draining if it loses one part in this many between two sweeps. */
+  private static final int DRAIN_DIVISOR = 32;
+
   private final OpenStorage storage;
   private final WriteAheadLog wal;
   private final DiskMonitor disk;
@@ -35,6 +38,7 @@ public final class SegmentCollector {
   private long nextIntervalMs = Long.MIN_VALUE;
   private long sweptBatchCount;
   private long checkpointPosition;
+  private long previousLiveBytes;
 
   /** The checkpoint position at the start of this interval. */
   private long intervalPosition;
@@ -114,6 +118,14 @@ public final class SegmentCollector {
         result.usages().stream()
             .filter(usage -> usage.segment().getEndPosition() <= endPosition)
             .toList();
+    long liveBytes = usages.stream().mapToLong(Usage::liveBytes).sum();
+    boolean isDraining = liveBytes < previousLiveBytes - previousLiveBytes / DRAIN_DIVISOR;
+    previousLiveBytes = liveBytes;
+    if (isDraining && disk.canArchiveSegments()) {
+      // The survivors will probably be consumed too. If not, the next interval's sweep copies them.
+      sweptBatchCount = -1;
+      return;
+    }
     sparseSegments =
         SparseSegments.selectSegments(
             usages, disk.getBytesAboveReserve(), disk.getRecoveryBytes() / 3);
