@@ -16,7 +16,7 @@ The samples of that run, of 4 s each:
 | Loop delay alone | | | Rejected: it cannot tell a broker's own load, which would overload the next leader. See [placement by capacity](placement-by-capacity.md). |
 | Stolen time in `/proc/stat` | 30 to 36% | 69 to 75% | Chosen. Of about 2,200 samples of all brokers, 18 were above 60%. |
 
-Other processes' time on the broker's cores counts like stolen time. A broker is **starved** once 60% of its cores were withheld over 0.8 s, at most 15% were idle, and its loops were 10 ms late on average.
+Other processes' time on the broker's cores counts like stolen time. A broker is **starved** once 65% of its cores were withheld over 3 s, at most 15% were idle, and its loops were 10 ms late on average.
 The last condition excludes a batch job of low priority. A CPU quota and pauses of a few milliseconds are not detected.
 
 ## The handover
@@ -26,9 +26,15 @@ The leader steps down, sends one notice and does not campaign for 2 s. Its follo
 - It does so only if both followers are current, and neither reports that 40% of its own cores are withheld. Brokers that share a busy machine therefore keep their leaderships.
 - A healthy leader refuses a transfer to a follower that reports starvation, since the controller would otherwise return the load at once.
 
+## A first threshold that did harm
+
+The first version resigned at 60% over 0.8 s, to meet the target of 750 ms. On 48 machines it fired 86 times in 12 minutes. Only three of those brokers still lost 60% in the next 5 s,
+and the controller sent leaderships back to 62 within 30 s. The longest stalls were 2.1 to 6.1 s, against 1.8 to 2.5 s for an older build, although other changes and the hosts differed too.
+In the same run, 4 of 13,728 samples reach the present threshold, as did the case above. **The present threshold has not run on separate machines.**
+
 ## Measurements
 
-Three brokers with four cores each at 100,000 commits/s, two faults per row. Six busy loops start on each core of one broker. Other work loaded the rest of the machine.
+These are of the first threshold. Three brokers with four cores each at 100,000 commits/s, two faults per row. Six busy loops start on each core of one broker. Other work loaded the rest of the machine.
 
 | | Longest stall, ms | p99, s | Commits in each of the second fault's first four seconds, thousands |
 |---|---|---|---|

@@ -20,11 +20,13 @@ final class CpuSupplyMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(CpuSupplyMonitor.class);
   private static final int INTERVAL_MS = 100;
 
-  /** A shorter shortage costs less than the elections. */
-  private static final int WINDOW_MS = 800;
+  /**
+   * On busy hosts most shorter shortages end by themselves, and the elections would add to them.
+   */
+  private static final int WINDOW_MS = 3000;
 
   private static final double MIN_REDUCED_FRACTION = 0.4;
-  private static final double MIN_STARVED_FRACTION = 0.6;
+  private static final double MIN_STARVED_FRACTION = 0.65;
   private static final double MAX_STARVED_IDLE_FRACTION = 0.15;
   private static final int MIN_MEAN_LOOP_DELAY_MS = 10;
 

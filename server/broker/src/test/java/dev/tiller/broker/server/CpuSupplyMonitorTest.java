@@ -23,7 +23,7 @@ class CpuSupplyMonitorTest {
     new CpuSupplyMonitor(
             controlLoop, List.of(new DelayedLoop()), () -> totals, next -> supply = next)
         .scheduleSample();
-    runWithUsage(new CpuTicks(60, 40, 0, 55), 2000);
+    runWithUsage(new CpuTicks(60, 40, 0, 55), 4000);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -35,11 +35,11 @@ class CpuSupplyMonitorTest {
     "one loop is saturated on a busy machine with idle cores, 70, 30, 0, 5, 200, REDUCED",
     "a hypervisor takes a third, 50, 15, 35, 50, 50, SUFFICIENT"
   })
-  void classifiesTheSupplyWithinASecond(
+  void classifiesTheSupplyWithinThreeSeconds(
       String name, int busy, int idle, int stolen, int own, int delayMs, CpuSupply expected) {
     loopDelayMs = delayMs;
 
-    runWithUsage(new CpuTicks(busy, idle, stolen, own), 1000);
+    runWithUsage(new CpuTicks(busy, idle, stolen, own), 3200);
 
     assertThat(supply).isEqualTo(expected);
   }
@@ -48,7 +48,7 @@ class CpuSupplyMonitorTest {
   void briefShortageIsNoStarvation() {
     loopDelayMs = 50;
 
-    runWithUsage(new CpuTicks(10, 0, 90, 10), 400);
+    runWithUsage(new CpuTicks(10, 0, 90, 10), 2000);
 
     assertThat(supply).isNotEqualTo(CpuSupply.STARVED);
   }
@@ -57,12 +57,12 @@ class CpuSupplyMonitorTest {
   void starvationLastsWhileTheCoresAreWithheldEvenIfTheLoopsKeepUp() {
     CpuTicks starvedUsage = new CpuTicks(25, 0, 75, 25);
     loopDelayMs = 50;
-    runWithUsage(starvedUsage, 1000);
+    runWithUsage(starvedUsage, 3200);
     loopDelayMs = 0;
     runWithUsage(starvedUsage, 20_000);
     assertThat(supply).isEqualTo(CpuSupply.STARVED);
 
-    runWithUsage(new CpuTicks(60, 40, 0, 55), 6000);
+    runWithUsage(new CpuTicks(60, 40, 0, 55), 7000);
 
     assertThat(supply).isEqualTo(CpuSupply.SUFFICIENT);
   }
