@@ -14,6 +14,9 @@ Seed 24101135 on 5c1e76de reported missing state changes, which was the checker'
 
 Each fix's scripted test fails without it. The two seeds cannot confirm them, since a fix changes the run before the stall.
 
+Seed 27001297 on 61836076 found another stall: a candidate with a full disk could not flush its term, won the votes twice, and so restarted the others' timers twice.
+It now skips the next election. `ElectionTest`
+
 ## What the fixes exposed
 
 | Change | Exposed | Fix |

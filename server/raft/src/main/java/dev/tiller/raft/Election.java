@@ -83,13 +83,17 @@ final class Election {
     return role;
   }
 
-  /** Counts a tick and returns whether the election timeout has expired. */
+  /**
+   * Counts a tick and returns whether an election is due. A candidate that could not flush its term
+   * skips one, since each vote for it restarts the voter's timer.
+   */
   boolean advanceTimer() {
     currentTick++;
     if (currentTick - timerStartTick >= timeoutTicks) {
+      boolean isAwaitingFlush = role == Role.CANDIDATE && !log.isTermDurable();
       cancelCampaign();
       restartTimer();
-      return true;
+      return !isAwaitingFlush;
     }
     if (role == Role.PRE_CANDIDATE) {
       requestMissingVotes();

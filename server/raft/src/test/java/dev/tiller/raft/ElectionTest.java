@@ -63,6 +63,22 @@ class ElectionTest {
   }
 
   @Test
+  void candidateThatCannotFlushItsTermLeavesTheNextElectionToOthers() {
+    for (long seed = 1; seed <= 20; seed++) {
+      TestCluster group = TestCluster.startWithLeader(3, RaftSettings.DEFAULTS, seed);
+      group.commitEntry("x");
+      long term = group.getNode(1).getTerm();
+      group.getReplica(2).setDiskStalled(true);
+      assertThat(group.getNode(1).transferLeadership(2)).isTrue();
+
+      group.advanceTime(17 * TICK_MS);
+
+      assertThat(group.findLeader()).as("seed %d", seed).isPresent();
+      assertThat(group.getNode(1).getTerm()).isGreaterThan(term);
+    }
+  }
+
+  @Test
   void leaderThatReceivesNothingIsReplacedSoonAfterItSuspectsItsFollowers() {
     TestCluster group = TestCluster.startWithLeader(3);
     group.advanceTime(20 * TICK_MS);
