@@ -134,6 +134,7 @@ stalled a queue for 1.9 s in `simulate-fleet`. With a limit for each shard the s
   Beyond 256 cached IDs a commit now carries the names, and the broker resolves them. Fetching pages of the catalog was rejected: 900 KB for each client. The gain was not measured by itself.
 - **The periodic table** became a comparison of a hash of the brokers. **Wrong guess:** that refusals would correct everything else. A stopped shard refuses a request
   without checking its range, so a client kept sending it the keys of a part. Any retriable refusal now causes a request for the shard's range, at most every 5 s.
+  A producer that was idle during a split got no refusal at all, because the parent forwards its sends. The result of such a send now says so.
 - **Routes in the refusal** were again not built. A split's workers are refused before the parts exist, and a later client would save one round trip for each split.
 
 One run each on real processes with 600 shards, at 2 sends/s. The counts are the kernel's for the clients' sockets, on loopback, where a table is one segment.

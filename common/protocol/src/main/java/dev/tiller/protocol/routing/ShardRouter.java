@@ -150,7 +150,8 @@ public final class ShardRouter {
 
   /**
    * Asks the next broker for the table's gaps, or else for everything if the cluster's brokers have
-   * changed. Other changes reach the router through refusals, as long as it knows a running broker.
+   * changed. Other changes reach the router through responses, as long as it knows a running
+   * broker.
    */
   public void refreshBrokers() {
     if (isRefreshDue()) {
@@ -281,18 +282,15 @@ public final class ShardRouter {
   private void updateTarget(ShardLocation shard, String address, Response response) {
     if (!response.hasFailure()) {
       shard.confirmTarget();
+      if (response.getSend().getBeyondRange()) {
+        refreshRange(shard, address);
+      }
       return;
     }
     Failure failure = response.getFailure();
     switch (failure.getCode()) {
       case NOT_LEADER -> followLeaderHint(shard, failure.getLeaderId(), address);
-      case WRONG_SHARD -> {
-        // The broker that split the shard is the first to know its parts. Every caller of the
-        // shard arrives here at once, so each asks only for the range that it took for the shard's.
-        if (shard.tryStartRefresh(loop.getMonotonicMs(), getSettings().maxRetryDelayMs())) {
-          requestRouting(address, GetRouting.newBuilder().addRanges(shard.getRange()));
-        }
-      }
+      case WRONG_SHARD -> refreshRange(shard, address);
       default -> {
         if (pool.isUnreachable(address) || grid.isSuspected(shard.getTargetId())) {
           chooseNextReplica(shard);
@@ -302,6 +300,16 @@ public final class ShardRouter {
           requestRouting(address, GetRouting.newBuilder().addRanges(shard.getRange()));
         }
       }
+    }
+  }
+
+  /**
+   * The broker that split the shard is the first to know its parts. Every caller of the shard asks
+   * at once, so each asks only for the range that it took for the shard's.
+   */
+  private void refreshRange(ShardLocation shard, String address) {
+    if (shard.tryStartRefresh(loop.getMonotonicMs(), getSettings().maxRetryDelayMs())) {
+      requestRouting(address, GetRouting.newBuilder().addRanges(shard.getRange()));
     }
   }
 

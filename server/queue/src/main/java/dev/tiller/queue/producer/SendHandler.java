@@ -184,13 +184,30 @@ public final class SendHandler {
         session,
         row.toBuilder()
             .setLastSequence(row.getLastSequence() + send.messages().size() - duplicateCount));
-    if (duplicateCount == 0 && !throttled) {
+    boolean isBeyondRange = isBeyondRange(send);
+    if (duplicateCount == 0 && !throttled && !isBeyondRange) {
       return Responses.SENT;
     }
     runtime.metrics.duplicateMessages.increment(duplicateCount);
     return Response.newBuilder()
-        .setSend(SendResult.newBuilder().setDuplicateCount(duplicateCount).setThrottled(throttled))
+        .setSend(
+            SendResult.newBuilder()
+                .setDuplicateCount(duplicateCount)
+                .setThrottled(throttled)
+                .setBeyondRange(isBeyondRange))
         .build();
+  }
+
+  /** Only a producer with a session on each shard opens one at the start of a range. */
+  private boolean isBeyondRange(SendView send) {
+    if (send.session().getRouteKey() == runtime.range.start()) {
+      for (int index = 0; index < send.messages().size(); index++) {
+        if (send.messages().get(index).routeKey() >= runtime.range.end()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static @Nullable Failure checkSession(Call call, SendView send, SessionRow row) {

@@ -6,16 +6,21 @@ import static dev.tiller.simulator.scenario.Pipeline.OUTPUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Producer;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.internal.ClientSettings;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -43,6 +48,33 @@ class ClientTrafficScenarioTest {
         .singleElement()
         .extracting(Routing::getBrokersCount)
         .isEqualTo(Pipeline.BROKER_COUNT + 1);
+  }
+
+  @ScenarioTest
+  void producerThatWasIdleDuringASplitStopsSendingThroughTheParent(Pipeline pipeline) {
+    Producer producer = pipeline.startApplication().client().openProducer();
+    pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "a")));
+    int queueId = pipeline.awaitResult(pipeline.getAdmin().getQueue(INPUT)).id();
+    long splitKey = RouteKeys.ofKey(queueId, ByteString.copyFromUtf8(KEY));
+    pipeline.awaitResult(
+        pipeline.getAdmin().splitShard(pipeline.findShard(INPUT).shardId(), splitKey));
+    pipeline.runForMs(3000);
+    pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "b")));
+    pipeline.runForMs(1000);
+    List<Integer> shardIds = new ArrayList<>();
+    pipeline
+        .getNetwork()
+        .setRequestListener(
+            sent -> {
+              if (sent.body() instanceof SendView) {
+                shardIds.add(sent.shardId());
+              }
+            });
+
+    pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "c")));
+
+    assertThat(shardIds).containsOnly(pipeline.findShard(INPUT).shardId());
+    pipeline.verifyEffects(Map.of(KEY, "abc"));
   }
 
   @ScenarioTest
