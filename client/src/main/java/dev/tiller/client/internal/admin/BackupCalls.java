@@ -45,13 +45,14 @@ public final class BackupCalls {
       Function<String, CompletableFuture<BackupStatus>> request,
       Consumer<BackupProgress> onProgress) {
     CompletableFuture<BackupProgress> result = new CompletableFuture<>();
-    pollStatus(backupId, request, onProgress, result);
+    pollStatus(backupId, /* isFirst= */ true, request, onProgress, result);
     return result;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the result.
   private static void pollStatus(
       String backupId,
+      boolean isFirst,
       Function<String, CompletableFuture<BackupStatus>> request,
       Consumer<BackupProgress> onProgress,
       CompletableFuture<BackupProgress> result) {
@@ -60,10 +61,11 @@ public final class BackupCalls {
         .thenAccept(
             status -> {
               if (!status.getClusterId().isEmpty()) {
-                result.complete(toProgress(status));
+                // A later request may find the cluster that an earlier one of this call has formed.
+                result.complete(toProgress(isFirst ? status : status.toBuilder().clearAlreadyFormed().build()));
               } else if (!result.isDone()) {
                 onProgress.accept(toProgress(status));
-                pollStatus(status.getBackupId(), request, onProgress, result);
+                pollStatus(status.getBackupId(), /* isFirst= */ false, request, onProgress, result);
               }
             })
         .exceptionally(
