@@ -78,3 +78,4 @@ Each row is one run of three rounds, on cores of their own beside other work.
 | A record per batch, and reused lookups for both APIs | 69, 71, 64 | 77, 68, 70% |
 | Also no pacing | 86, 81, 109 | 108, 81, 78% |
 | Pacing only beside busy loops | 62, 88, 73 | 82, 90, 65% |
+| The same, later | 81, 89, 75 | 91, 73, 78% |

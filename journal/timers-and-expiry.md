@@ -115,6 +115,10 @@ On the idle machine, `tiller scenario delivery-rate` counted 5,700 deliveries in
 the timers of all shards' slots fire together after a pause, and slots that were reserved before a slow commit start together after it. Permits now lapse by the slot's planned
 time, and a slot is reserved after the commit. One later run on a loaded machine had 4,700 to 5,200, and 98 to 104 with a limit of 100.
 
+A later run beside other work counted 5,800. Each of eight shards had reserved a slot of 20 ms, and grants that are made on time can still wait for one slow flush. A test with 16 shards
+and a flush of 400 ms gave 140%. Always short slots would cap a single remote shard, which needs a round trip and a commit per slot, so a shard halves its slots only while they start over 50 ms ahead.
+The second in which a flush stalls still falls short by the stall.
+
 ## Parked deferrals
 
 A model tester's Python worker only deferred, yet 3 of 1,960 messages were parked under broker kills with `max_attempts` 1. Two tests separate the causes. A deferral whose reply is lost

@@ -89,6 +89,24 @@ class DeliveryRateTest {
   }
 
   @Test
+  void slowFlushOfAllShardsCausesNoBurst() {
+    setRate(1000);
+    for (int index = 1; index < 16; index++) {
+      cluster.splitShard(RouteKeys.ofHash(DISPATCH, index << 28));
+    }
+    cluster.sendToKeys(DISPATCH, "k", 5000, 0);
+    TestWorker worker =
+        cluster.subscribeWorker(Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(1000));
+    countDeliveries(worker, 2);
+
+    cluster.shards.forEach(shard -> shard.store.setCommitsPaused(true));
+    cluster.loop.advanceMs(400);
+    cluster.shards.forEach(shard -> shard.store.setCommitsPaused(false));
+
+    assertThat(countDeliveries(worker, 1).get(0)).isBetween(900, 1100);
+  }
+
+  @Test
   void removingTheLimitReleasesTheBacklog() {
     setRate(1);
     cluster.sendToKeys(DISPATCH, "k", 100, 0);

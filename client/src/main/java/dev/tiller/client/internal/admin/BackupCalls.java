@@ -62,7 +62,8 @@ public final class BackupCalls {
             status -> {
               if (!status.getClusterId().isEmpty()) {
                 // A later request may find the cluster that an earlier one of this call has formed.
-                result.complete(toProgress(isFirst ? status : status.toBuilder().clearAlreadyFormed().build()));
+                result.complete(
+                    toProgress(isFirst ? status : status.toBuilder().clearAlreadyFormed().build()));
               } else if (!result.isDone()) {
                 onProgress.accept(toProgress(status));
                 pollStatus(status.getBackupId(), /* isFirst= */ false, request, onProgress, result);

@@ -28,6 +28,14 @@ import org.jspecify.annotations.Nullable;
 final class DeliveryRateLimiter {
   private static final long SLOT_MS = 20;
 
+  private static final long MIN_SLOT_MS = 2;
+
+  /**
+   * A shard shortens its slots if they start later than this. The grants of all reserved slots can
+   * wait for one slow flush, and then arrive together.
+   */
+  private static final long MAX_RESERVED_MS = 50;
+
   /** Covers the latency of a reservation: a slot may start this early, and be used this late. */
   private static final long TOLERANCE_MS = 20;
 
@@ -35,6 +43,9 @@ final class DeliveryRateLimiter {
   private static final class Permits {
     int count;
     long expiresAtMs;
+
+    /** The duration of the next slot to reserve. */
+    long slotMs = SLOT_MS / 4;
 
     /** A permit that is used late postpones the next reservation until then. */
     long pausedUntilMs = Long.MIN_VALUE;
@@ -141,7 +152,9 @@ final class DeliveryRateLimiter {
         (int)
             Math.max(
                 1,
-                Math.min(Math.max(waitingCount, queue.getReadyKeyCount()), rate * SLOT_MS / 1000));
+                Math.min(
+                    Math.max(waitingCount, queue.getReadyKeyCount()),
+                    rate * permits.slotMs / 1000));
     long startKey = RouteKeys.getQueueStart(queue.queueId);
     if (runtime.range.contains(startKey)) {
       awaitSlot(permits, count, reserveSlot(permits, count, rate) - nowMs);
@@ -171,6 +184,11 @@ final class DeliveryRateLimiter {
   }
 
   private void awaitSlot(Permits permits, int count, long delayMs) {
+    if (count > 0 && delayMs > MAX_RESERVED_MS) {
+      permits.slotMs = Math.max(MIN_SLOT_MS, permits.slotMs / 2);
+    } else if (count > 0 && delayMs < TOLERANCE_MS) {
+      permits.slotMs = Math.min(SLOT_MS, permits.slotMs * 2);
+    }
     // After a stall, the timers of all shards fire together, and their permits must have lapsed.
     long expiresAtMs =
         runtime.loop.getMonotonicMs() + Math.max(0, delayMs) + SLOT_MS + TOLERANCE_MS;
