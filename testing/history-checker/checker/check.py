@@ -17,7 +17,9 @@ def main(history_path: str) -> int:
     gc.disable()  # The history has no reference cycles, and collection doubles the run time.
     model = Model(read_history(history_path))
     failed = []
-    for name, check in CHECKS.items():
+    # Without the final states, the other checks would report every effect as lost.
+    checks = CHECKS if model.by_type["finish"] else {"recovery": CHECKS["recovery"]}
+    for name, check in checks.items():
         violations = list(check(model))
         print(f"{'FAIL' if violations else 'pass'} {name} violations={len(violations)}")
         for description, excerpt in violations[:MAX_EXAMPLE_COUNT]:

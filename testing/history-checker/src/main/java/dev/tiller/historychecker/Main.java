@@ -96,7 +96,9 @@ public final class Main {
     if (!context.waitUntilQueuesEmpty(context.admin.getMessageAdmin(), queues, 90_000)) {
       // The recovery check has already failed. Without this wait, the remaining backlog would also
       // count as lost.
-      context.waitUntilQueuesEmpty(context.admin.getMessageAdmin(), queues, 240_000);
+      if (!context.waitUntilQueuesEmpty(context.admin.getMessageAdmin(), queues, 240_000)) {
+        return;
+      }
     }
     context.consuming = false;
     CompletableFuture.allOf(consumerLoops, finalLoops).join();

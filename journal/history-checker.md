@@ -1,0 +1,63 @@
+# History checks of release 0.4
+
+A model that wrote none of the product adapted the previous release's [history checker](../testing/history-checker/README.md), and ran it on each batch of changes.
+The earlier version knew no backlog, feature of level 4, power loss, backup or upgrade, and lived outside the repository, where one adaptation was lost.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Checking the features | Their messages join the one history, so the checks of loss, order and visibility cover them too. A topic's message becomes one message per possible copy. | A separate check for each feature, which would miss their interactions |
+| Backlogs | One recorded queue of 4,096 keys with 2,500 waiting messages, and a larger load that verifies itself | Recording the larger load, at 0.2 KB per event |
+| Backups | The restored states select a prefix of each key's commits. The restored messages must be exactly the rest. | Comparing counts |
+| Testing the checks | One corruption of a recorded history for each of the 48 checks | Histories written for each check, which would drift from the real events |
+
+## Runs
+
+Five brokers with TLS unless noted, on 6 to 12 cores that other work saturated, at load averages of 50 to 170. A broker's restart took 20 to 100 s,
+so the runs have few faults, and their stalls are no measurements. Commits exclude `BulkLoad`'s, which are about as many again. Each run had splits, moves and drains.
+A commit marked * had the checker's own commit on top.
+
+| Commit | Seed | Faults | Saved sends | Commits | Result |
+|---|---|---|---|---|---|
+| 07fc10ee | 27800001 | 12: kills, partitions, a rollback. The earlier checker. | 79,286 | 170,369 | Only its unguarded HTTP resets failed, which now need `retry_url`. |
+| 07fc10ee* | 27800002 | None | 29,980 | 46,566 | **108 delayed messages had another ID after the restore.** |
+| 20a59a36* | 27800004 | 10: power losses, full and slow disks, demotions, partitions | 62,334 | 109,218 | Failed `recovery`: the drain took 113 s. |
+| 20a59a36* | 27800005 | Four of five upgrades from ef950c09; 5 others | 25,017 | 53,114 | Failed `recovery`: one restart took 122 s. |
+| 4f7bd116* | 27800006 | 11: starvation, power losses, pauses, links | 28,111 | 50,314 | Passed |
+| 69138044* | 27800007 | The whole upgrade from ef950c09; 17 others | 39,915 | 71,335 | Failed `recovery`: the drain took 155 s. |
+| 61836076 | 27800009 | Three of five upgrades from 73df2b89; 4 others | 41,804 | 68,345 | Failed `recovery`: the cluster was unhealthy for 210 s after one upgrade, and the drain was late. |
+| 38080fc0 | 27800012 | 13: power losses, full and slow disks, demotion with a rollback | 41,079 | 64,411 | Passed |
+| e528d125 | 27800017 | 10: starvation, a wipe, a rollback, demotion, partitions | 54,312 | 87,560 | Passed |
+
+No run lost, duplicated or reordered a message. The four failures of `recovery` are its limits of 90 s. Those clusters kept committing, and in two of them the brokers reported each other unreachable
+without a fault, so the lack of CPU time is the likely cause. No run on an idle machine has confirmed that. Seeds 27800004 and 27800006 exempted delayed messages from the check of restored IDs.
+
+Four short runs of three brokers without faults recorded candidates for the test's history. The negative control `rollback_all` on 38080fc0 made shards stop with the documented message, and was ended early.
+
+| `tiller chaos`, `freight-lag.json`, three brokers, on disk | Seed | Broker faults | Commits | Result |
+|---|---|---|---|---|
+| 61836076 | 27800011 | 3 power losses, 3 full disks, 3 kills, a split | 180,243 | Passed |
+| 38080fc0, two cores per broker | 27800016 | 2 power losses, 3 each of full disks, slow disks, failed syncs and merges, 2 splits | 1,065,112 | Passed |
+
+## Procedures, followed from the manual
+
+| Procedure | Commit | Result |
+|---|---|---|
+| With TLS, S3 and 48,000 waiting messages: two of five disks lost, recovered in place and to new addresses; a restore to new addresses | 20a59a36* | Exact |
+| 3,000 timers of 135 s through a split, cancellations, SIGKILL, a restore and a forced recovery; a purge of as many | 4f7bd116* | Exact, with the same IDs |
+| 52,000 waiting messages, timers and a backup of 73df2b89, opened after SIGKILL | e528d125 | Exact |
+| A queue deleted and created again, and then used at once through another broker's HTTP API, 41 times | 4f7bd116* | Exact |
+| Outputs to 600 queues, and to forbidden, missing and re-created ones; also on brokers of ef950c09 | 38080fc0 | Exact |
+| A deleted queue's shards beside a client of ef950c09 | 20a59a36* | No merge while it was connected, also through a rolling restart |
+| A broker that runs for a tenth of the time | 4f7bd116* | It led 10 shards before, and none 15 s later. |
+| The Helm chart's upgrade, backup job and restore job | 20a59a36* | They render and pass `helm lint`. The two jobs' commands work as plain processes. |
+
+## Finds
+
+| Find | State |
+|---|---|
+| A delayed message or timer got its ID when it became due, so a restored cluster delivered it with another, and a guard by ID failed. | Fixed in a78fd374 |
+| After a restore, `SESSION_EXPIRED` named only a deletion or reset. A missing bucket printed a Java exception. | Changed in d951ee57 |
+| A first, slow restore printed that the cluster "was already formed", because the command's own repeated request found its ID. | Seen once on e528d125 |
+| A restart of all brokers forgets that a client of release 0.3 was connected, so shards merge without the 10 minutes' delay. | That client still served 14 queues. |
