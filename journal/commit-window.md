@@ -58,3 +58,16 @@ The target of 1 s is missed, and it is not known how much of the lower rate is d
 
 - The first version raised the capacity 5 ms after each grant. Cold handlers took longer than that, so it was raised before any commit was seen.
 - One slot per slow handler made the growth linear, because such a handler frees none.
+
+### Fast handlers with large commits
+
+The capacity still grew whenever the window had room. That credit waited at the brokers, whose next burst of grants left commits in the window for up to 4.3 s. Handlers of under 100 ms
+now get no more slots than fill the window twice. One run each of `backlog-outputs`, on 18 cores of a shared machine:
+
+| | Longest stall | Longest wait in the window | Expired leases | Commits/s |
+|---|---|---|---|---|
+| Before | 3.3 s | 4.3 s | 3 | 202,000 |
+| After | 3.0 s | 2.4 s | 0 | 187,000 |
+
+**The target of 1 s is still missed.** In both runs the longest stall followed a split of the destination, 3 s after the start, whose new leader read the keys of the waiting transfers.
+Other stalls last 1.2 to 2.2 s. The first stage commits only about 1,000 times a second for 100 queues, and a peak of the outputs' pressure limits each queue to one commit in 0.8 s.

@@ -14,7 +14,7 @@ Each run measured 15 s, after 22 s at that rate for Kafka and 30 s for Tiller (1
 | Sends stored in the whole run, millions | 3.0 each | 1.78, 1.39, 1.50 |
 | Writes of the device per commit of the whole run, KB | 8.4, 8.5, 8.5 | 18.1, 18.2, 19.5 |
 
-- Tiller accepted 80,000 sends/s for 10 s. They fell to 19,000-26,000 when the first stage started, and did not recover.
+- Tiller accepted 80,000 sends/s for 10 s. They fell to 19,000-26,000 when the first stage started, and did not recover. `sends-beside-a-backlog.md` has the cause and the later change.
 - Its generator skips overdue sends, so its backlog shrank during the measurement. Kafka's sends were 11 s late, and its backlog grew. The commit rates therefore describe different states.
 - Tiller's `disk_bytes_per_commit` counts log and checkpoint bytes, and `/proc/diskstats` showed over twice as many. The zero-filling of new segments and compactions are the suspects; they were not separated. A longer run may reuse more segments.
 - The disk was busy for about 80% of each run of either system. A lower rate, at which both might hold the lag, was not measured.

@@ -106,9 +106,28 @@ Scenarios, one run each:
 - Three new fields made a key's entry 24 bytes larger, so 483,000 leases fitted in 1 GiB of heap instead of 514,000. One is gone, and another shares a field.
 - The quota's scan counted committed rows that were not yet trimmed, and did not repeat. Three seeds in 500 found it.
 
+## Pages share a scan of the index
+
+Each page of a peek, a key listing or a state sweep read its partition's whole index, so reading a backlog took quadratic time. A scan now keeps the entries of the next
+64 pages' route keys, and later pages read only what has arrived since. A peek of 10,000 out of 2 million messages, on one broker of a busy machine, took 4.2, 3.1 and 3.7 s of the
+broker's CPU time before, and 4.8, 1.9 and 2.3 s after, with the same output. The first runs include the JIT, and the builds did not alternate. Rows are still read one at a time, eight at once.
+
+## Scenarios on a contended machine
+
+`sends-beside-a-backlog.md` and `idle-backlogs.md` have later changes. Each run below verified all effects, but shared its cores and disk with test suites, so **none is a timing**.
+
+| Scenario | Result | Target | The longest waits |
+|---|---|---|---|
+| `cold-drain`, scale 0.4 | 91,000 commits/s; seconds at 36-159% of the mean; live sends p99 725 ms | 160,000; 75-125%; 100 ms | The load process lacked cores. Hot keys made 15-20% of the messages be copied out of tails. |
+| `backlog-leases`, scale 0.6, twice | Stalls of 4.7 and 9.6 s | 2 s | Collections in the load process; then full write buffers behind flushes of 3.7 s |
+| `overload-recovery`, scale 0.35, tmpfs | 63% of the peak; the backlog grew in 5 of 9 intervals | 90%; none | The load process lacked cores. |
+| `failover-storm` | A stall of 1.7 s | 0.75 s | Reads of 0.9 s, and a load process that lacked cores |
+
+Three runs on an idle machine were stopped by too short a timeout, while the host withheld 94 to 356 CPU seconds from each. Their loads ran at 2,000-186,000 sends/s.
+
 ## What remains
 
-- `KeyPager`'s cycles and `OldestMessageFinder` stay, because backlogs of earlier formats, splits inside a partition and redrives still produce many key rows.
-- A partition is divided only when it is empty. After at most three halvings of a queue with a standing backlog, the next split copies a shard's whole tail.
+- `KeyPager`'s cycles and `OldestMessageFinder` stay, because backlogs of earlier formats, splits inside a partition, redrives and idle queues still leave key rows outside memory.
+- A partition is divided only when it is empty. After at most three halvings of a queue with a standing backlog, the next split copies a shard's whole tail. So does the first split of a tail that began slowly, with one partition.
 - A backlog of over 32,768 keys in one shard, each with many messages, gets shorter runs than before.
-- A page of a peek or a key listing reads one partition's whole index. It also reads every waiting unkeyed message that shares a route key with the page.
+- One page in 64 of a peek or a key listing reads a partition's whole index. Every page also reads each waiting unkeyed message that shares a route key with it.
