@@ -38,6 +38,18 @@ Tests with a simulated loop found these. They were not timed on real brokers one
 Together, in `simulate-fleet --brokers 12 --speed-ratio 1.2 --max-round-trip-ms 10 --rate 900,1500,1800,700 --warmup 15 --duration 15`, they raised the two overloaded steps from
 2,433 and 2,248 commits/s to 2,574 and 2,558.
 
+## At full length
+
+One run of all changes on an idle machine: `freight-lag.json` on disk with `--ramp --warmup 45 --duration 120 --rate 80000`, three brokers of 4 cores. It verified all effects.
+
+| Sends/s | Commits/s | CPU per commit | Device writes per commit | Longest stall |
+|---|---|---|---|---|
+| 36,000 | 80,000 | 60 µs | 9.2 KB | 2.1 s, behind flushes of 0.7 s |
+
+**The target of 160,000 commits/s is missed.** Sends and commits now fall together, so the backlog was 730,000 at the end of the ramp and shrank only slowly. Most 5 s had 45,000-75,000
+commits/s, and a few 160,000-217,000. The brokers used 40% of their cores, and the device wrote 735 MB/s on average, which is its rate for new blocks (`segment-allocation.md`).
+We therefore take the disk for the limit. The run that held 160,000 above had another host and an earlier build, and no run separates those two. The CPU figure is for a smaller lag than 10 s.
+
 ## A wrong guess
 
 We suspected that tails start under overload and make `freight.json` slower there. With 300,000 commits/s offered to three brokers of 3 cores, tails took 0-1.5% of the messages
