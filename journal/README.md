@@ -14,6 +14,8 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [bootstrap.md](bootstrap.md) | Bootstrap and broker identity |
 | [bulk-load.md](bulk-load.md) | Loading and draining a backlog beside live traffic |
 | [bulk-send.md](bulk-send.md) | Stopping a bulk send at a refused line |
+| [bytes-of-a-backlog.md](bytes-of-a-backlog.md) | The bytes of a backlog |
+| [cache-misses.md](cache-misses.md) | Cache misses and copies of the main job |
 | [chaos.md](chaos.md) | Faults on real processes |
 | [checkpoint-store.md](checkpoint-store.md) | The checkpoint store |
 | [client-callbacks.md](client-callbacks.md) | Where the Java client runs callbacks |
@@ -37,8 +39,10 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [forced-recovery.md](forced-recovery.md) | Forced recovery |
 | [full-disk.md](full-disk.md) | A full disk |
 | [held-entries.md](held-entries.md) | Held entries |
+| [history-checker.md](history-checker.md) | History checks of release 0.4 |
 | [http-clients.md](http-clients.md) | The Python and TypeScript clients |
 | [idempotent-sends.md](idempotent-sends.md) | Idempotent sends |
+| [idle-backlogs.md](idle-backlogs.md) | Backlogs that nobody consumes |
 | [idle-connections.md](idle-connections.md) | Idle connections |
 | [interfaces.md](interfaces.md) | HTTP, the command line and TLS beside the Java client |
 | [jvm-options.md](jvm-options.md) | JVM options |
@@ -71,11 +75,16 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [quotas.md](quotas.md) | Quotas |
 | [raft-core.md](raft-core.md) | The Raft core |
 | [redrive.md](redrive.md) | Redrive |
+| [replica-scatter.md](replica-scatter.md) | How many peers a broker has |
+| [replication-layers.md](replication-layers.md) | Removing the class cycle in replication |
 | [restart-rule.md](restart-rule.md) | The rule for restarted replicas |
 | [rolling-restart.md](rolling-restart.md) | Rolling restarts |
 | [row-mutation-log.md](row-mutation-log.md) | The log carries row mutations, not commands |
 | [scale-scenarios.md](scale-scenarios.md) | What the scale scenarios found |
+| [segment-allocation.md](segment-allocation.md) | Allocating log segments |
 | [send-throttling.md](send-throttling.md) | Throttling sends |
+| [sends-beside-a-backlog.md](sends-beside-a-backlog.md) | Sends beside a backlog |
+| [setting-declarations.md](setting-declarations.md) | Declaring each setting once |
 | [shard-layout.md](shard-layout.md) | Shard layout |
 | [shard-sizes.md](shard-sizes.md) | Shard sizes |
 | [shared-buffers.md](shared-buffers.md) | Shared buffers |
@@ -86,12 +95,16 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [sqs-api.md](sqs-api.md) | The SQS API |
 | [staged-outputs.md](staged-outputs.md) | Staged outputs |
 | [stale-state.md](stale-state.md) | A state computed from a replaced state |
+| [starved-hosts.md](starved-hosts.md) | A broker whose host withholds its cores |
 | [state-reads.md](state-reads.md) | Reading and checkpointing states |
 | [state-ttl.md](state-ttl.md) | Expiring states |
 | [steady-rate.md](steady-rate.md) | The sustained rate of three brokers |
+| [steady-tail.md](steady-tail.md) | The slowest 1% of the main job, and its collapse |
 | [stored-formats.md](stored-formats.md) | Archives of stored formats |
 | [tails.md](tails.md) | Tails: waiting messages without key rows |
+| [thread-scheduling.md](thread-scheduling.md) | Loops that wait for a core |
 | [threads.md](threads.md) | Threads on four cores |
+| [time-at-full-size.md](time-at-full-size.md) | Where the time goes on 200 brokers |
 | [timers-and-expiry.md](timers-and-expiry.md) | Timers, message expiry and the delivery rate |
 | [topics.md](topics.md) | Topics |
 | [transfer-grid.md](transfer-grid.md) | Forwarding transfers through a grid |
