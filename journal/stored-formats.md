@@ -59,3 +59,20 @@ It adds a backlog, because the storage of backlogs is about to change:
 
 In `checkpoint`, everything is in RocksDB: broker 1 has 2,713 message rows. In `wal`, the splits checkpointed the first half of each key (1,469 rows on broker 1).
 The second half, the backlog's commits, nacks and leases, and the outbox rows are only in the WAL.
+
+## Format 4
+
+`stored-format-4-generator.patch` applies to 82795e42 and writes `data-format-4.zip`, with the two clusters and all contents of format 3. It refuses to overwrite the archive.
+Until the format is released, renew it after a change to stored rows: delete the archive, `git apply` the patch, run `testing/run-test Format4GeneratorTest`, and delete that class.
+
+| Addition | Contents |
+|---|---|
+| `tail` | 6,000 messages of 20 or 2,000 bytes on 3,000 keys, mostly in a tail. 500 are committed with a state. In `checkpoint`, bodies are in archived segments. |
+| A topic | Two subscriptions, one with a filter, and their copies |
+| An idempotent send | Its record, with a window of 366 days |
+| Timers and TTLs | A replaced and a cancelled timer; a TTL that elapses after the stop, and one of ten years |
+| Metadata | A quota, a delivery rate, and a token with two secrets |
+| A merge | A retired shard, and the range that absorbed it |
+| A demotion | The shards with one of the two stopped brokers have demoted it. |
+
+The generator requires the counters of tails, merges, demotions and archived segments to be positive. The archive has no SQS queue, backup or unfinished merge.

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Drains and verifies the backlogs in the archive of format 3. */
+/** Drains and verifies the backlogs in the archives of formats 3 and 4. */
 final class StoredBacklog {
   private static final int KEY_COUNT = 1000;
   private static final int NUMBERED_MESSAGE_COUNT = 200;
@@ -99,8 +99,7 @@ final class StoredBacklog {
   }
 
   /** Commits the messages of {@code queue}, which must be {@code expectedCount}. */
-  private static List<Delivery> drainQueue(
-      LowLevelClient operations, String queue, int expectedCount) {
+  static List<Delivery> drainQueue(LowLevelClient operations, String queue, int expectedCount) {
     List<Delivery> deliveries = new ArrayList<>();
     ReceiveOptions options = new ReceiveOptions(100, StoredDataArchive.TIMEOUT, Duration.ZERO, 1);
     while (deliveries.size() < expectedCount) {
@@ -121,7 +120,7 @@ final class StoredBacklog {
     return commits.stream().map(CompletableFuture::join).toList();
   }
 
-  private static String decodeBody(Delivery delivery) {
+  static String decodeBody(Delivery delivery) {
     return new String(delivery.body(), UTF_8);
   }
 }

@@ -100,9 +100,7 @@ class StoredDataTest {
     Properties manifest = readManifest(clusterDirectory);
     StoredDataArchive.runBrokers(
         "127.74.0.3",
-        IntStream.rangeClosed(1, 5)
-            .mapToObj(id -> clusterDirectory.resolve("broker-" + id))
-            .toList(),
+        listBrokerDirectories(clusterDirectory),
         client -> {
           AdminClient admin = client.getAdminClient();
           assertThat(admin.getClusterStatus(false).join().featureLevel()).isEqualTo(3);
@@ -113,6 +111,28 @@ class StoredDataTest {
               .untilAsserted(() -> admin.upgradeCluster().join());
           StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ true);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "wal"})
+  void clusterOfFormatVersion4OpensWhole(String dataSet) throws IOException {
+    extractArchive("data-format-4.zip", directory);
+    Path clusterDirectory = directory.resolve(dataSet);
+    Properties manifest = readManifest(clusterDirectory);
+    StoredDataArchive.runBrokers(
+        "127.74.0.4",
+        listBrokerDirectories(clusterDirectory),
+        client -> {
+          verifyCluster(client, manifest);
+          StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ true);
+          StoredFeatures.verifyFeatures(client, manifest);
+        });
+  }
+
+  private static List<Path> listBrokerDirectories(Path clusterDirectory) {
+    return IntStream.rangeClosed(1, 5)
+        .mapToObj(id -> clusterDirectory.resolve("broker-" + id))
+        .toList();
   }
 
   private static void verifyCluster(TillerClient client, Properties manifest) {
@@ -135,7 +155,7 @@ class StoredDataTest {
 
   /** The cluster of format 2 has one replica on three brokers. */
   @ParameterizedTest
-  @CsvSource({"2, checkpoint", "2, wal", "3, wal"})
+  @CsvSource({"2, checkpoint", "2, wal", "3, wal", "4, checkpoint"})
   void clusterIsRecoveredWholeWithThreeReplicas(int formatVersion, String dataSet)
       throws IOException {
     extractArchive("data-format-" + formatVersion + ".zip", directory);
@@ -164,8 +184,11 @@ class StoredDataTest {
           verifySplitQueue(client);
           assertThat(operations.openProducer("producer").join().nextSequence())
               .isEqualTo(Long.parseLong(manifest.getProperty("producer.next-sequence")));
-          if (formatVersion == 3) {
+          if (formatVersion >= 3) {
             StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ false);
+          }
+          if (formatVersion >= 4) {
+            StoredFeatures.verifyFeatures(client, manifest);
           }
         });
   }
