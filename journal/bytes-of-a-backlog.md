@@ -33,6 +33,26 @@ At 40,000 sends/s, a commit wrote 9,323 bytes of log and 585 of checkpoints. Dec
 | A write buffer refers to records that are not yet flushed. The log serves them from memory, and only a checkpoint copies them. | At 55,000 sends/s on a saturated disk, up to 4% of a broker's log in 5 s was copied, mostly because a scan applied unflushed entries. | At most those bytes; not timed. It deletes the queue of entries that waited for their flush. |
 | Sweeps are paced by the summaries that they read, not by their duration | One sweep waited 1.3 s for a flush, and so no segment was freed for 13 s. | Not timed |
 | A checkpoint evicts only the cached chunks of the lists that it changes | Seeks for chunks took 3.0% of a broker's CPU time. | At most that; not timed |
+| No survivors are copied while the live bytes fall | Near the end of a cold drain, such copies took 11% of the CPU time. | At most that; not timed |
+
+## Where the time goes
+
+Tiller's two runs of [the comparison with Kafka](kafka-with-lag.md), on an idle machine at 60,000 sends/s offered:
+
+| | Measured | Limit, and how it is counted |
+|---|---|---|
+| Stored sends/s; commits/s | 37,000-39,000; 101,000-105,000 | While the log grows, 33,000 and 65,000: 500 MB/s of new blocks at 7.7 KB. In reused segments, at least 93,000 and 186,000: 1,430 MB/s. |
+| Disk | Busy 82-98% of the time. It wrote 450-810 MB/s, except for 10 s at 890-1,200. | [New blocks](segment-allocation.md#the-disk-is-slow-only-for-new-blocks) take 430-830 MB/s. Kafka mostly wrote 430-780. |
+| Flushes | 2.4 MB each, 106 per second and broker, so 9 ms apart | |
+| Computing | 5.6-6.2 of 12 cores: loops 4.1, checkpoints and RocksDB 0.8-0.9, reads 0.4, the log 0.3, the JIT 0.2. Of those, 1.3 are in the kernel, which includes sending. | 200,000 commits/s at the measured 60 µs |
+| Waiting | The loops were idle for 46-56% of the time. | |
+| Typical and slowest 1% | 21-22 s and 30-31 s from the scheduled send to the last commit | The workload's own 20 s |
+| Why the slowest were slow | 79-100% waited for the send window, during 71-75 slow flushes. | |
+
+**What stands in the way is the growth.** The target needs about 25 GB of log, which takes this disk 40 s to write for the first time, while the load offers it in 17 s. The sends fall behind meanwhile.
+After that, 160,000 commits/s at 9.9 KB need 1,580 MB/s, which is above what the disk was tested at.
+
+One run on tmpfs reached 168,000 commits/s at 60 µs with its loops 79-90% busy. It does not meet the target either: the first use of memory was slow, the sends were 19 s late, and so little backlog stood.
 
 ## The space in use
 

@@ -1,6 +1,26 @@
 # Kafka and Tiller with lagging workers
 
-The target is to be ahead of Kafka with transactions and fsync when each stage runs 10 s behind. **It is missed in this measurement.**
+The target is to be ahead of Kafka with transactions and fsync when each stage runs 10 s behind. **Tiller is level with it while the backlog grows, so the target is missed.**
+
+## After the changes to flow control and segment allocation
+
+Both were offered 60,000 sends/s (120,000 commits/s), alternately on one idle machine: three brokers of 4 cores that share one disk. Each run measured 20 s after 22 s at that rate, and verified its effects.
+There are **only two runs each**. Tiller was b0181512 with the change of 5a5aa24f. The commands are those below, with `--rate 60000 --duration 20`, and `--warmup 22` for Tiller. Neither system held the rate.
+
+| | Kafka 4.4 | Tiller |
+|---|---|---|
+| Sends/s, thousands | 44, 36 | 37, 39 |
+| Commits/s, thousands | 76, 62 | 105, 101 |
+| Send p50, s | 2.8, 6.0 | 10.3, 10.7 |
+| From the scheduled send to the last commit, p50 and p99, s | 26 and 41; 23 and 37 | 21 and 30; 22 and 31 |
+| Broker CPU per commit, µs | 33, 24 | 62, 58 |
+| Sends stored in the whole run, millions | 2.56 each, with 0.04 of warm-up | 1.83 each; 0.69 were skipped |
+| Writes of the device per commit of the whole run, KB | 8.5, 8.6 | 9.9, 9.7 |
+
+Tiller's higher commit rate is no win. Its sends were later, so its backlog was smaller and some messages never reached the third replica. Its latencies omit the skipped sends.
+Kafka's producers skip nothing, and it kept running until it had stored them all. [The bytes of a backlog](bytes-of-a-backlog.md#where-the-time-goes) shows what limited both.
+
+## Before them
 
 Both were offered 80,000 sends/s (160,000 commits/s) on evenly used keys, alternately on one idle machine: three brokers of 4 cores that share one disk.
 Each run measured 15 s, after 22 s at that rate for Kafka and 30 s for Tiller (15181b81). Every run verified its effects. Neither system held the rate.
