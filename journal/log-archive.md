@@ -29,6 +29,7 @@ The positions of entries are only in memory. If the leader restarts too, the fol
 |---|---|---|---|---|
 | First version | 5 GB | 763 | 3,749 | 39 s |
 | With the fix below | 2.5 GB | 435 | 443 | 12 s |
+| 61836076, with 12 cores for the brokers | 5 GB | 829 | 1,088, with four snapshots | 6 s |
 
 The first version passed its tests and failed here. A restarted follower that rejects an entry resets its match index on the leader, which then dropped the archive
 just before it was needed. The leader now remembers the last match index.

@@ -68,3 +68,5 @@ It fails a seed in which a healthy, connected voter stays demoted for 3 s.
 It passed 2,000 fresh seeds with 3,547 demotions, and caught the planted bug `demoted-voter-completes-pair` in 2 of 458.
 
 On three processes of a loaded machine, one was killed or paused, and a second was restarted 15 s later. In three runs, a send to 100 keys was saved 1.6 to 2.2 s after that start.
+`tiller scenario dead-voter` repeats that under load. In one run on 18 cores of its own, the second broker was ready 3.2 s after its kill beside a paused broker, and 2.8 s beside a killed one. No client saw an error.
+The longest stall was 4.4 s. On cores that were oversubscribed eight times it also resumed unaided, but stalled for 26 s.
