@@ -32,6 +32,11 @@ The first version resigned at 60% over 0.8 s, to meet the target of 750 ms. On 4
 and the controller sent leaderships back to 62 within 30 s. The longest stalls were 2.1 to 6.1 s, against 1.8 to 2.5 s for an older build, although other changes and the hosts differed too.
 In the same run, 4 of 13,728 samples reach the present threshold, as did the case above. **The present threshold has not run on separate machines.**
 
+## A starved successor
+
+On 48 machines, a cut-off leader stalled a shard for 8.4 s. Its synchronous follower had lost two thirds of its cores, and only that one had the whole log. It cannot have resigned, since a follower was silent.
+The logs do not show how its time was spent. A leader now defers a follower that reports a shortage, so that the other one succeeds it. That has only a scripted test.
+
 ## Measurements
 
 These are of the first threshold. Three brokers with four cores each at 100,000 commits/s, two faults per row. Six busy loops start on each core of one broker. Other work loaded the rest of the machine.

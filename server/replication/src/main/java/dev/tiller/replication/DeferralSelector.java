@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -30,7 +31,7 @@ final class DeferralSelector {
   }
 
   /** Starts a tick, and returns the voters to defer: none if that might delay commits. */
-  List<Integer> selectVoters(long tickBytes) {
+  List<Integer> selectVoters(long tickBytes, IntPredicate lacksCores) {
     List<Integer> voterIds = node.getMembership().getVotersList();
     boolean areAllVerified = true;
     getLag(brokerId).recordFlushedIndex(node.getDurableIndex());
@@ -47,7 +48,7 @@ final class DeferralSelector {
         voterIds.get(Math.floorMod(leaderIndex - direction, voterIds.size())))) {
       direction = -direction;
     }
-    List<Integer> slowestIds = listSlowestMinority(voterIds);
+    List<Integer> slowestIds = listSlowestMinority(voterIds, lacksCores);
     return areAllVerified && isMajorityKeepingUp(voterIds, slowestIds) ? slowestIds : List.of();
   }
 
@@ -72,15 +73,15 @@ final class DeferralSelector {
   }
 
   /**
-   * Takes the followers with the highest recent lag, and otherwise the leader's neighbours on the
+   * Takes the followers that lack cores, then those with the highest recent lag, and otherwise the leader's neighbours on the
    * side that is opposite the preferred successor.
    */
-  private List<Integer> listSlowestMinority(List<Integer> voterIds) {
+  private List<Integer> listSlowestMinority(List<Integer> voterIds, IntPredicate lacksCores) {
     int leaderIndex = voterIds.indexOf(brokerId);
     return IntStream.range(1, voterIds.size())
         .map(distance -> Math.floorMod(leaderIndex - direction * distance, voterIds.size()))
         .mapToObj(voterIds::get)
-        .sorted(Comparator.comparingInt(voterId -> -getLag(voterId).getPeakLagTicks()))
+        .sorted(Comparator.comparing((Integer voterId) -> !lacksCores.test(voterId)).thenComparingInt(voterId -> -getLag(voterId).getPeakLagTicks()))
         .limit((voterIds.size() - 1) / 2)
         .sorted()
         .toList();

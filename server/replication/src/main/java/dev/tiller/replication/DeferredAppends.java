@@ -83,7 +83,7 @@ final class DeferredAppends {
   }
 
   /** Sends what is compacted, and decides anew whom to defer. */
-  void onTick() {
+  void onTick(IntPredicate lacksCores) {
     long tickBytes = shard.log.getPositions().getBytesAfter(lastIndexAtPreviousTick);
     quietTickCount =
         sessionSupplier.get() != null && isBusy(tickBytes)
@@ -95,7 +95,7 @@ final class DeferredAppends {
       selector.forgetLags();
       return;
     }
-    setDeferredVoters(selector.selectVoters(tickBytes));
+    setDeferredVoters(selector.selectVoters(tickBytes, lacksCores));
     queues.forEach(DeferredRequests::onTick);
     selector.recordSentIndexes(this::getSentIndex);
     scheduleCommitTimeout();

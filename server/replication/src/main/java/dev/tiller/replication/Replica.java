@@ -354,7 +354,7 @@ final class Replica implements LoopIo.FlushListener {
     logArchive.compactLog(rows.getStoredBytes(), host.getMaxArchivedEntryCount());
     node.onTick();
     rows.releaseEntries(loop.eventLoop.getMonotonicMs(), releaseHandler);
-    deferredAppends.onTick();
+    deferredAppends.onTick(starvationHandover::hasShortage);
     rows.onTick();
     rangeChangeGate.onTick();
     snapshotSenders.onTick();

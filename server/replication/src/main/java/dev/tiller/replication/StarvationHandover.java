@@ -66,6 +66,10 @@ final class StarvationHandover {
     return senderId == node.getLeaderId();
   }
 
+  boolean hasShortage(int followerId) {
+    return reportsByFollower.containsKey(followerId);
+  }
+
   /** Returns whether a transfer to {@code targetId} would only be undone. */
   boolean isUnfitTarget(int targetId) {
     Report report = reportsByFollower.get(targetId);

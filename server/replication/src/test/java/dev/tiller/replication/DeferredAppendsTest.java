@@ -4,6 +4,7 @@ import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.replication.fixture.CounterService;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
@@ -40,6 +41,39 @@ class DeferredAppendsTest {
     cluster.assertStoresConverge();
 
     assertThat(cluster.getBroker(3).getMetric("snapshots.installed")).isZero();
+  }
+
+  @Test
+  void followerThatLacksCoresIsDeferredSoThatTheOtherSucceedsTheLeader() {
+    setCpuSupply(2, CpuSupply.REDUCED);
+    long endMs = cluster.getTimeMs() + 1000;
+    while (cluster.getTimeMs() < endMs) {
+      incrementCounter();
+    }
+
+    leader.crash();
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(3);
+  }
+
+  @Test
+  void starvedFollowerLeadsAndStaysIfOnlyItHasTheWholeLog() {
+    long startMs = cluster.getTimeMs();
+    leader.crash();
+    setCpuSupply(2, CpuSupply.STARVED);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(2);
+    assertThat(cluster.getTimeMs() - startMs).isLessThan(500);
+    long term = cluster.getBroker(2).listReplicas().get(0).term();
+    cluster.advanceMs(5000);
+    cluster.incrementCounters(1);
+
+    assertThat(cluster.getBroker(2).listReplicas().get(0).term()).isEqualTo(term);
+  }
+
+  private void setCpuSupply(int brokerId, CpuSupply supply) {
+    cluster.getBroker(brokerId).getManager().setFeatureLevel(FeatureLevel.V4);
+    cluster.getBroker(brokerId).host.setCpuSupply(supply);
   }
 
   @ParameterizedTest
