@@ -126,6 +126,49 @@ A class archive (AppCDS) and a cache of recent entries on followers were not tri
 With 500,000 leases, a pause stalled 901, 1,118 and, on the latest of three builds, 1,692 ms on the loaded machine, instead of 2.3 to 2.5 s, and nothing was redelivered. The target is 750. Serving begins after about 500 ms, and the retried
 commits then wait for their reads, beside the scans that load every lease.
 
+## A second pass on real processes
+
+Three brokers with four cores each and a log line at each step, at 100,000 commits/s. Other work loaded the rest of the machine, so these figures locate the time and are not timings.
+
+| Milliseconds since the fault | SIGKILL, 3 faults | Pause, 3 faults | 500,000 leases, before | After |
+|---|---|---|---|---|
+| The leader is lost | 73 to 127 | 269 to 294 | 286 to 306 | 272 to 292 |
+| Elected | 76 to 153 | 292 to 370 | 307 to 327 | 294 to 300 |
+| Recovered, after the deferred voter has caught up | 88 to 193 | 314 to 486 | 346 to 503 | 307 to 412 |
+| The first repeated commit arrives | 91 to 201 | 317 to 476 | 520 to 627 | 391 to 559 |
+| The last queue has committed | 345 to 483 | 608 to 888 | 1,119 | 731 |
+
+The limit is the detection plus about four round trips with a flush each: about 100 ms after a kill here, and 280 ms after a pause. **What stands in the way** differs by fault:
+
+- After SIGKILL, the kernel frees the process's memory before it closes the sockets, which took up to 85% of the target.
+- After the recovery, 120 to 400 ms are queueing: two survivors carry the load of three, the outage's backlog and the reads of keys that are not yet in memory. Their loops were about 80% busy over the whole step.
+- With 500,000 leases, the workers' loops list their leases for the new subscriptions, and the brokers' loops spent half of their time on pages of leases.
+
+| Change | Why | Result |
+|---|---|---|
+| A leader that suspects its quorum steps down 0.3 s later | It waited for 1 s. | A one-way link stalled 1,002 ms instead of 1,331, one fault each. |
+| Successors are divided by load | The parity of shard IDs gave three of four busy shards to one survivor. | Two each in all three faults that were read. **No shorter stall was shown:** 483 and 569 against 346 and 443 after a kill, on a busier machine. |
+| A worker lists the leases of all failed subscriptions in one pass, and no leader migrates between loops for 2 s after a failover | It made one pass per shard, and four services restarted during their recovery. | 1,167 against 1,119 ms: no gain by themselves. |
+| For 1.5 s, scans of leases yield to the reads of repeated commits | See above. | 731 ms in one run. Two runs with a stack sampler attached took 1,850 and 2,160. |
+
+Not tried: a class archive, since at this rate a pause that loaded one class stalled 608 ms; and a cache of entries on the successor, which could save part of the 10 to 90 ms between election and service.
+
+Three runs of 4a955ef0 on a machine of their own had a host that withheld CPU time. The first found a peak of only 48,000 commits/s, so all ran at **29,000 commits/s, a quarter of the rate above.**
+Every effect was verified. The scenario with 500,000 leases did not finish within its time limit.
+
+| Fault | Longest stall, ms | Target |
+|---|---|---|
+| Pause, the first fault | 585, 548, 497 | 500: missed twice |
+| Partition | 487, 384, 364 | 500 |
+| One-way link | 858, 816, 727 | 1,500 |
+| Flapping link | 367, 354, 361 | 1,500 |
+| Starvation by pauses | 309, 261, 262 | 750 |
+| Busy loops on its cores, with the [first threshold](starved-hosts.md) | 268, 273, 355 | 750 |
+| SIGTERM | 68, 47, 122, the last after a flush of 90 ms | 75: missed once |
+| SIGKILL | 144, 95, 102 | 150 |
+
+At that rate the first fault does stall 100 to 160 ms longer than the second, so loading and compiling the failover's code remains a suspect.
+
 ## Remedies without a gain
 
 | Remedy | Result |

@@ -17,6 +17,9 @@ Each fix's scripted test fails without it. The two seeds cannot confirm them, si
 Seed 27001297 on 61836076 found another stall: a candidate with a full disk could not flush its term, won the votes twice, and so restarted the others' timers twice.
 It now skips the next election. `ElectionTest`
 
+**Seed 27004671 on 61836076 is open.** A move had four voters when the leader was cut off. The added replica won, and its log began at its snapshot, one entry after the end of the log of a voter that the quorum needed.
+That voter therefore took a whole snapshot, which was still streaming after 10 s. The fourth voter had the entry, but only leaders send entries.
+
 ## What the fixes exposed
 
 | Change | Exposed | Fix |

@@ -73,15 +73,17 @@ final class DeferralSelector {
   }
 
   /**
-   * Takes the followers that lack cores, then those with the highest recent lag, and otherwise the leader's neighbours on the
-   * side that is opposite the preferred successor.
+   * Takes the followers that lack cores, then those with the highest recent lag, and otherwise the
+   * leader's neighbours on the side that is opposite the preferred successor.
    */
   private List<Integer> listSlowestMinority(List<Integer> voterIds, IntPredicate lacksCores) {
     int leaderIndex = voterIds.indexOf(brokerId);
     return IntStream.range(1, voterIds.size())
         .map(distance -> Math.floorMod(leaderIndex - direction * distance, voterIds.size()))
         .mapToObj(voterIds::get)
-        .sorted(Comparator.comparing((Integer voterId) -> !lacksCores.test(voterId)).thenComparingInt(voterId -> -getLag(voterId).getPeakLagTicks()))
+        .sorted(
+            Comparator.comparing((Integer voterId) -> !lacksCores.test(voterId))
+                .thenComparingInt(voterId -> -getLag(voterId).getPeakLagTicks()))
         .limit((voterIds.size() - 1) / 2)
         .sorted()
         .toList();
