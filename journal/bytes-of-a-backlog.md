@@ -57,7 +57,11 @@ One run on tmpfs reached 168,000 commits/s at 60 µs with its loops 79-90% busy.
 ## The space in use
 
 At 55,000 sends/s a broker logged 315 MB/s and held 5.1 GB, which is 16 s for a lag of 10 s. A trim reaches the store with the next checkpoint, up to 1 GiB or 3.4 s later. The oldest message
-decides for all: workers share their turns equally among queues, so some were 16 s behind. Only the growth to that size is slow, so neither cause was removed.
+decides for all: workers share their turns equally among queues, so some were 16 s behind. Neither cause was removed, on the guess that only the growth to that size is slow.
+
+**A longer run did not confirm that guess.** On a shared machine, the load rose to 55,000 sends/s in 70 s and stayed there for 60 s. It reached 47,000 sends/s and 83,000 commits/s, at 68 µs and 10.2 KB.
+The data of the three brokers grew throughout, to 39 GB, and the slowest 1% of the messages took 58 s instead of 20. Probably the oldest queues kept every segment, the log then needed new blocks, and the slow disk
+aged those queues further. A run in which the log stops growing has not been observed on a disk. Copying the oldest queues' values earlier, or serving them first, is untried.
 
 ## Options that were not built
 
