@@ -296,7 +296,7 @@ A client that waits for each 100 B message before the next reached these rates, 
 
 ## Features
 
-Each row is one run of a [scenario](../docs/benchmarking.md#scenarios) on an AMD EPYC virtual machine, with four cores per broker. It was otherwise idle, except for the marked row.
+Each row is one run of a [scenario](../docs/internals/benchmarking.md#scenarios) on an AMD EPYC virtual machine, with four cores per broker. It was otherwise idle, except for the marked row.
 
 | Scenario | Result, by round | Target |
 |---|---|---|
