@@ -151,6 +151,9 @@ The limit is the detection plus about four round trips with a flush each: about 
 | A worker lists the leases of all failed subscriptions in one pass, and no leader migrates between loops for 2 s after a failover | It made one pass per shard, and four services restarted during their recovery. | 1,167 against 1,119 ms: no gain by themselves. |
 | For 1.5 s, scans of leases yield to the reads of repeated commits | See above. | 731 ms in one run. Two runs with a stack sampler attached took 1,850 and 2,160. |
 
+One more run with all of these, at the same rate on the loaded machine, stalled 635 and 840 ms after a pause, 473 after a partition, 498 and 353 after SIGKILL, 1,601 after SIGTERM, 1,162 on a one-way link and 834 beside busy loops.
+Its p99 was 2 to 7 s, so the survivors were saturated. The stall after SIGTERM is unexplained.
+
 Not tried: a class archive, since at this rate a pause that loaded one class stalled 608 ms; and a cache of entries on the successor, which could save part of the 10 to 90 ms between election and service.
 
 Three runs of 4a955ef0 on a machine of their own had a host that withheld CPU time. The first found a peak of only 48,000 commits/s, so all ran at **29,000 commits/s, a quarter of the rate above.**
