@@ -152,7 +152,7 @@ The limit is the detection plus about four round trips with a flush each: about 
 | For 1.5 s, scans of leases yield to the reads of repeated commits | See above. | 731 ms in one run. Two runs with a stack sampler attached took 1,850 and 2,160. |
 
 One more run with all of these, at the same rate on the loaded machine, stalled 635 and 840 ms after a pause, 473 after a partition, 498 and 353 after SIGKILL, 1,601 after SIGTERM, 1,162 on a one-way link and 834 beside busy loops.
-Its p99 was 2 to 7 s, so the survivors were saturated. The stall after SIGTERM is unexplained.
+Its p99 was 2 to 7 s, so the survivors were saturated. The stall after SIGTERM began 2 s after the signal and was a wait for admission: that step reached only 59,000 commits/s.
 
 Not tried: a class archive, since at this rate a pause that loaded one class stalled 608 ms; and a cache of entries on the successor, which could save part of the 10 to 90 ms between election and service.
 
