@@ -88,3 +88,13 @@ The price is that temporary credentials must outlast the backup. The S3 client r
 
 Three brokers and the load on four shared cores, 3,000 sends/s, and a backup of 2.9 GiB at the default rate. p99 was 58, 81 and 177 ms without a backup, and 69, 249 and 60 ms with one.
 Other work on the machine dominates these figures, so the effect is not yet measured. `tiller scenario backup-under-load` measures it, and has not run on an idle machine.
+
+Two later runs gave each broker four cores, on a disk shared with other work. `freight.json` ran at 100,000 commits/s in three steps of 24 s, and a backup of 3.9 GiB, half of it from tails,
+went to tmpfs at the default rate. It took 23 s, from the second step until 6 s into the third. All effects of the load were verified.
+
+| p99, ms: first step | Second | Third | Broker CPU per commit, µs |
+|---|---|---|---|
+| 1,229 | 442 | 1,384 | 66, 70, 63 |
+| 750 | 864 | 342 | 74, 80, 74 |
+
+The backup costs about 5 µs per commit at that rate. **Its effect on p99 is still unknown,** since quiet steps of another run had 32 and 36 ms. The scenario at its full size did not finish within a limit of 265 s.

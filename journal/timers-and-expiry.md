@@ -117,7 +117,8 @@ time, and a slot is reserved after the commit. One later run on a loaded machine
 
 A later run beside other work counted 5,800. Each of eight shards had reserved a slot of 20 ms, and grants that are made on time can still wait for one slow flush. A test with 16 shards
 and a flush of 400 ms gave 140%. Always short slots would cap a single remote shard, which needs a round trip and a commit per slot, so a shard halves its slots only while they start over 50 ms ahead.
-The second in which a flush stalls still falls short by the stall.
+The second in which a flush stalls still falls short by the stall. Two runs beside other work then had 4,790 to 5,175 and 4,386 to 5,175, and 98 to 104 with a limit of 100.
+Whether a stall or the shorter slots caused the 4,386 was not established.
 
 ## Parked deferrals
 
