@@ -24,6 +24,7 @@ import dev.tiller.testsupport.InMemoryRowStore;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -264,6 +265,42 @@ class TimerTest {
     assertThat(worker.drainMessages()).hasSize(35);
     assertThat(sumUnindexedTimerCounts()).isZero();
     assertNoRowIsLeft();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timersThatASplitIndexesDuringTheIndexBuildGetOneIndexRow(boolean cancels) {
+    List<String> keys = IntStream.range(0, 100).mapToObj(index -> "k" + index).toList();
+    for (String key : keys) {
+      OutgoingMessage delayed =
+          createMessage(DISPATCH, key, "delayed").toBuilder().setDelayMs(50_000).build();
+      // With more delayed messages than timers, the sweep overtakes the index build.
+      commitTimers(key, setTimer(key, "deadline", 60_000), delayed, delayed, delayed);
+    }
+    cluster.maxBatchesAfterSplit = 0;
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 20));
+    InMemoryRowStore store = cluster.shards.get(cluster.shards.size() - 1).store;
+    AtomicInteger scanCount = new AtomicInteger();
+    store.pauseScans(
+        key -> cancels && key.table() == Tables.DELAYED_MESSAGE && scanCount.incrementAndGet() > 4);
+    cluster.shards.forEach(TestShard::resumeCommits);
+    if (cancels) {
+      cluster.loop.advanceMs(100);
+      worker = subscribeWorker(1);
+      keys.forEach(key -> commitTimers(key, cancelTimer(key, "deadline")));
+      assertThat(store.resumeReads()).isPositive();
+    }
+    cluster.loop.advanceMs(100);
+    failOver(0);
+
+    cluster.loop.advanceMs(61_000);
+
+    worker = subscribeWorker(1);
+    assertThat(worker.drainMessages()).hasSize(cancels ? 300 : 400);
+    assertNoRowIsLeft();
+    assertThat(cluster.shards.stream().flatMap(shard -> shard.listValues(Tables.QUEUE).stream()))
+        .map(value -> RowCodec.parseRow(QueueRow.parser(), value).getDelayIndexRowCount())
+        .containsOnly(0L);
   }
 
   @Test

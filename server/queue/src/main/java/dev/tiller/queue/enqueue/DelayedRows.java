@@ -92,7 +92,8 @@ public final class DelayedRows {
     store.insert(row.key(), row.value());
     QueueRow.Builder counts = queues.editCounts(queue);
     counts.setDelayedCount(counts.getDelayedCount() + 1);
-    return insertIndexRow(queue, row);
+    // An indexed timer keeps its number, so a running build may still have to visit its row.
+    return isIndexed(queue, row.key()) ? insertIndexRow(queue, row) : getIndexKey(queue, row.key());
   }
 
   /** Deletes an existing message row, and its index row if it has one. */
