@@ -141,11 +141,22 @@ public final class QueueDirectory {
    */
   public Lookup resolveRecentName(String name) {
     Lookup lookup = resolvedLookups.get(name);
-    return lookup != null
-            && !cacheEnabled
-            && loop.getMonotonicMs() - lookup.startTimeMs < MAX_RECENT_AGE_MS
-        ? lookup
-        : refreshName(name);
+    return lookup != null && !cacheEnabled && isRecent(lookup) ? lookup : refreshName(name);
+  }
+
+  /**
+   * Does {@link #resolveRecentName}, but joins no older request, whose descriptor could predate a
+   * change of settings that the caller has seen.
+   */
+  public Lookup resolveRecentDescriptor(String name) {
+    Lookup pendingLookup = pendingLookups.get(name);
+    return pendingLookup == null || isRecent(pendingLookup)
+        ? resolveRecentName(name)
+        : startLookup(name, false);
+  }
+
+  private boolean isRecent(Lookup lookup) {
+    return loop.getMonotonicMs() - lookup.startTimeMs < MAX_RECENT_AGE_MS;
   }
 
   /** Asks a broker, or joins a request that is in flight. */

@@ -35,7 +35,7 @@ public record ProtocolCalls(TillerClient client) {
         operation ->
             context
                 .getQueues()
-                .resolveRecentName(name)
+                .resolveRecentDescriptor(name)
                 .whenFinished(
                     lookup -> {
                       TillerException failure = lookup.getFailure();
