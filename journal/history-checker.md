@@ -14,8 +14,8 @@ The earlier version knew no backlog, feature of level 4, power loss, backup or u
 
 ## Runs
 
-Five brokers with TLS unless noted, on 6 to 12 cores that other work saturated, at load averages of 50 to 170. A broker's restart took 20 to 100 s,
-so the runs have few faults, and their stalls are no measurements. Commits exclude `BulkLoad`'s, which are about as many again. Each run had splits, moves and drains.
+Five brokers with TLS unless noted, on 6 to 12 cores that other work saturated, at load averages of 40 to 170. A broker's restart took up to 2 minutes,
+so most runs have few faults, and their stalls are no measurements. Commits exclude `BulkLoad`'s, which are about as many again. Each run had splits, moves and drains.
 A commit marked * had the checker's own commit on top.
 
 | Commit | Seed | Faults | Saved sends | Commits | Result |
@@ -29,9 +29,11 @@ A commit marked * had the checker's own commit on top.
 | 61836076 | 27800009 | Three of five upgrades from 73df2b89; 4 others | 41,804 | 68,345 | Failed `recovery`: the cluster was unhealthy for 210 s after one upgrade, and the drain was late. |
 | 38080fc0 | 27800012 | 13: power losses, full and slow disks, demotion with a rollback | 41,079 | 64,411 | Passed |
 | e528d125 | 27800017 | 10: starvation, a wipe, a rollback, demotion, partitions | 54,312 | 87,560 | Passed |
+| 82795e42 | 27800018 | The whole upgrade from ef950c09; 35 others, with 10 power losses | 94,095 | 155,721 | Passed |
+| 9b9f7faa | 27800019 | 14: kills, rollbacks, full disks, firewalls, starvation | 46,373 | 70,081 | Passed |
 
 No run lost, duplicated or reordered a message. The four failures of `recovery` are its limits of 90 s. Those clusters kept committing, and in two of them the brokers reported each other unreachable
-without a fault, so the lack of CPU time is the likely cause. No run on an idle machine has confirmed that. Seeds 27800004 and 27800006 exempted delayed messages from the check of restored IDs.
+without a fault, so the lack of CPU time is the likely cause. The last two runs, at load averages of 40 to 60, passed, but none ran on an idle machine. Seeds 27800004 and 27800006 exempted delayed messages from the check of restored IDs.
 
 Four short runs of three brokers without faults recorded candidates for the test's history. The negative control `rollback_all` on 38080fc0 made shards stop with the documented message, and was ended early.
 
@@ -49,6 +51,7 @@ Four short runs of three brokers without faults recorded candidates for the test
 | 52,000 waiting messages, timers and a backup of 73df2b89, opened after SIGKILL | e528d125 | Exact |
 | A queue deleted and created again, and then used at once through another broker's HTTP API, 41 times | 4f7bd116* | Exact |
 | Outputs to 600 queues, and to forbidden, missing and re-created ones; also on brokers of ef950c09 | 38080fc0 | Exact |
+| 400 queues of 500 messages without workers, in 16 MiB of queue memory; then 100 were purged, expired, peeked or drained | 82795e42 | Exact |
 | A deleted queue's shards beside a client of ef950c09 | 20a59a36* | No merge while it was connected, also through a rolling restart |
 | A broker that runs for a tenth of the time | 4f7bd116* | It led 10 shards before, and none 15 s later. |
 | The Helm chart's upgrade, backup job and restore job | 20a59a36* | They render and pass `helm lint`. The two jobs' commands work as plain processes. |
@@ -59,5 +62,5 @@ Four short runs of three brokers without faults recorded candidates for the test
 |---|---|
 | A delayed message or timer got its ID when it became due, so a restored cluster delivered it with another, and a guard by ID failed. | Fixed in a78fd374 |
 | After a restore, `SESSION_EXPIRED` named only a deletion or reset. A missing bucket printed a Java exception. | Changed in d951ee57 |
-| A first, slow restore printed that the cluster "was already formed", because the command's own repeated request found its ID. | Seen once on e528d125 |
+| A first, slow restore printed that the cluster "was already formed", because the command's own repeated request found its ID. | Changed in b8970ebd, and not tried again |
 | A restart of all brokers forgets that a client of release 0.3 was connected, so shards merge without the 10 minutes' delay. | That client still served 14 queues. |
