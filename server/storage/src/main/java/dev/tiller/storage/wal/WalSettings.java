@@ -40,7 +40,7 @@ public record WalSettings(
         int maxSegmentBytes,
     @Setting(
             name = "max-spare-bytes",
-            defaultValue = "2 GiB",
+            defaultValue = "1280 MiB",
             description =
                 "The unwritten capacity above which released segments are deleted. It "
                     + "exceeds what one checkpoint releases, so that every segment is reused.")
