@@ -32,8 +32,6 @@ public final class LocalBroker {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000",
           "-XX:MaxInlineLevel=9",
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
           "--enable-native-access=ALL-UNNAMED",
           "-Dfile.encoding=UTF-8");
   private static final int LOG_TAIL_LINE_COUNT = 40;
