@@ -94,9 +94,6 @@ public final class BrokerServer implements AutoCloseable {
       directory.close();
       throw exception;
     }
-    ThreadScheduling.pinLoops(transport.getLoops());
-    ThreadScheduling.lowerPriority("checkpoint-");
-    ThreadScheduling.lowerPriority("rocksdb:");
     LoopWatchdog.watchLoops(
         Stream.concat(transport.getLoops().stream(), controlTransport.getLoops().stream()).toList(),
         this::onFatalError);

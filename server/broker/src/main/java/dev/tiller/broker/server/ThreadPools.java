@@ -38,8 +38,6 @@ final class ThreadPools {
             new LinkedBlockingQueue<>(),
             threads,
             new ThreadPoolExecutor.DiscardPolicy());
-    // A thread that a pinned loop started would inherit its core.
-    pool.prestartAllCoreThreads();
     pools.add(pool);
     return pool;
   }
