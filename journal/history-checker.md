@@ -31,9 +31,12 @@ A commit marked * had the checker's own commit on top.
 | e528d125 | 27800017 | 10: starvation, a wipe, a rollback, demotion, partitions | 54,312 | 87,560 | Passed |
 | 82795e42 | 27800018 | The whole upgrade from ef950c09; 35 others, with 10 power losses | 94,095 | 155,721 | Passed |
 | 9b9f7faa | 27800019 | 14: kills, rollbacks, full disks, firewalls, starvation | 46,373 | 70,081 | Passed |
+| af5aaf63 | 27800020 | All 33 types, once each | 125,559 | 187,492 | Passed |
+| af5aaf63 | 27800021 | The whole upgrade from ef950c09; 16 others | 46,796 | 78,634 | Passed |
+| fe34b480 | 27800023 | 7 in 90 s | 19,093 | 27,768 | Passed |
 
 No run lost, duplicated or reordered a message. The four failures of `recovery` are its limits of 90 s. Those clusters kept committing, and in two of them the brokers reported each other unreachable
-without a fault, so the lack of CPU time is the likely cause. The last two runs, at load averages of 40 to 60, passed, but none ran on an idle machine. Seeds 27800004 and 27800006 exempted delayed messages from the check of restored IDs.
+without a fault, so the lack of CPU time is the likely cause. The runs from 82795e42 on, at load averages of about 40 to 60, passed, but none ran on an idle machine. Seeds 27800004 and 27800006 exempted delayed messages from the check of restored IDs.
 
 Four short runs of three brokers without faults recorded candidates for the test's history. The negative control `rollback_all` on 38080fc0 made shards stop with the documented message, and was ended early.
 
@@ -41,6 +44,7 @@ Four short runs of three brokers without faults recorded candidates for the test
 |---|---|---|---|---|
 | 61836076 | 27800011 | 3 power losses, 3 full disks, 3 kills, a split | 180,243 | Passed |
 | 38080fc0, two cores per broker | 27800016 | 2 power losses, 3 each of full disks, slow disks, failed syncs and merges, 2 splits | 1,065,112 | Passed |
+| af5aaf63 | 27800022 | 5 power losses, 5 full and 4 slow disks | 291,259 | Passed |
 
 ## Procedures, followed from the manual
 
@@ -48,7 +52,7 @@ Four short runs of three brokers without faults recorded candidates for the test
 |---|---|---|
 | With TLS, S3 and 48,000 waiting messages: two of five disks lost, recovered in place and to new addresses; a restore to new addresses | 20a59a36* | Exact |
 | 3,000 timers of 135 s through a split, cancellations, SIGKILL, a restore and a forced recovery; a purge of as many | 4f7bd116* | Exact, with the same IDs |
-| 52,000 waiting messages, timers and a backup of 73df2b89, opened after SIGKILL | e528d125 | Exact |
+| 52,000 waiting messages, timers and a backup of 73df2b89, opened after SIGKILL | e528d125, af5aaf63 | Exact |
 | A queue deleted and created again, and then used at once through another broker's HTTP API, 41 times | 4f7bd116* | Exact |
 | Outputs to 600 queues, and to forbidden, missing and re-created ones; also on brokers of ef950c09 | 38080fc0 | Exact |
 | 400 queues of 500 messages without workers, in 16 MiB of queue memory; then 100 were purged, expired, peeked or drained | 82795e42 | Exact |
@@ -62,5 +66,5 @@ Four short runs of three brokers without faults recorded candidates for the test
 |---|---|
 | A delayed message or timer got its ID when it became due, so a restored cluster delivered it with another, and a guard by ID failed. | Fixed in a78fd374 |
 | After a restore, `SESSION_EXPIRED` named only a deletion or reset. A missing bucket printed a Java exception. | Changed in d951ee57 |
-| A first, slow restore printed that the cluster "was already formed", because the command's own repeated request found its ID. | Changed in b8970ebd, and not tried again |
+| A first, slow restore printed that the cluster "was already formed", because the command's own repeated request found its ID. | Changed in b8970ebd |
 | A restart of all brokers forgets that a client of release 0.3 was connected, so shards merge without the 10 minutes' delay. | That client still served 14 queues. |
