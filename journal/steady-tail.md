@@ -31,6 +31,8 @@ At 200,000, the slowest 1% waited 130 to 490 ms for `admission` on the busiest s
 
 ## Changes
 
+The pinning, the priority, the trap limits and the spare segments below [were reverted](thread-scheduling.md#reverted).
+
 | Cause | Change |
 |---|---|
 | A busy queue's deliveries wait for almost every round, which limited its sends to two thirds of its deliveries. | The limit starts after 30 ms of backlog. |

@@ -21,5 +21,20 @@ In a second run, other work starved the load generator, so only the waits for a 
 Nice 12 leaves a checkpoint 6% of a busy core, and was not risked without an overload on an idle machine. **The latency gain rests on the one step above.** On 24 machines whose cores also ran a network tunnel,
 pinning alone cut the waits by 29%, cost 7 to 10% more CPU time, and did not change the latency.
 
-Loops are pinned only if the process may use exactly as many cores as it has loops. With more, other brokers on the host would choose the same ones. All pools start their threads at once, because a thread
+Commit 57f63732 has the code. Loops were pinned only if the process may use exactly as many cores as it has loops. With more, other brokers on the host would choose the same ones. All pools start their threads at once, because a thread
 inherits the core of the loop that starts it.
+
+## Reverted
+
+Pinning and the nice level were merged together with trap limits of 0 (4e2d7422) and 2 GiB of spare segments (d3c24044), without a run of that build on an idle machine. **It collapsed.** Each build below alternated three times with ef950c09
+on an idle machine, with `freight.json` on disk. Cells show thousand commits/s reached.
+
+| Machine, step | Build | 160,000 offered | 220,000 | 290,000 |
+|---|---|---|---|---|
+| A, 30 s | With the four changes | 94, 157, 160 | 81, 96, 104 | 70, 93, 102 |
+| A, 30 s | ef950c09 | 163, 160, 160 | 161, 220, 217 | 126, 253, 248 |
+| B, 12 s | All four reverted (13d20110) | 160, 159, 159 | 220, 219, 220 | 172, 174, 248 |
+| B, 12 s | ef950c09 | 160, 159, 159 | 219, 219, 225 | 251, 229, 199 |
+
+The host withheld 766 CPU seconds from A's first run of ef950c09. Each collapsed step on A had 86 to 127 flushes of at least 100 ms, and wrote 9 to 9.7 KB per commit instead of 7.
+We suspect that slower checkpoints let the log grow into blocks that this disk writes slowly. **The four were not separated, and the second machine had shorter steps,** so it is not shown that the reverted build holds 220,000 for 30 s.

@@ -86,4 +86,4 @@ There were 27 load machines of 4 cores, shared clients, no lag, a ramp of 55 s a
 - Two loops save 10 to 15% of the CPU time, and cut the waiting loops from 1.9 to 0.65. They gained no latency.
 - **Wrong guess:** that the spacing of frames causes the median. A shorter spacing was worse at every rate.
 - **Wrong guess:** that pinning would give the loops the idle core. On 24 brokers at 200,000 commits/s, in alternating steps, it cut the waiting loops from 1.95 to 1.38, raised the cost from 143-154 to 158-165 µs, and gained no latency.
-  [On three brokers without a tunnel](thread-scheduling.md) it was kept.
+  It was later [reverted](thread-scheduling.md#reverted), so e528d125 differs from the release in that.

@@ -28,3 +28,13 @@ That voter therefore took a whole snapshot, which was still streaming after 10 s
 | The smaller window changed the timing of `FullDiskScenarioTest` | A follower accepted 870 KB in two ticks on a 4 MiB disk, before its leaders heard of its reserve. No checkpoint then had room to free the WAL. The unchanged code passed 13 of 13 seeds. | Beyond three quarters of its reserve, a follower takes one request or 16 KiB per shard and tick. |
 
 After that fix, another seed ended with outputs that wait for a full shard. That state is documented, so the comparison of replicas now accepts it.
+
+## After the changes to demotion and elections
+
+Three of at least 26,000 fresh seeds failed, none with a wrong answer: 15,000 from 28000001 on ce97dcf8, and 11,000 from 29000001 on adf752cc. None has been traced.
+
+| Seed | Failure |
+|---|---|
+| 28008072 | The controller did not answer for 60 s during a one-way partition. |
+| 28009824 | A paused broker was not drained. |
+| 29003757 | A shard of five replicas had a healthy majority, but no working leader for 3 s. |
