@@ -200,6 +200,6 @@ def check_refusal_codes(model: Model) -> Violations:
 
 
 def check_bulk_load(model: Model) -> Violations:
-    """P1 to P4 for the bulk load, whose handlers record every gap, repetition and damaged body."""
+    """P1 to P4 for the loads that verify themselves: bulk, Python, TypeScript and SQS."""
     for event in model.by_type["bulk_anomaly"]:
         yield f"bulk anomaly of kind {event['kind']}", [event]

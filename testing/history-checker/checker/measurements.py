@@ -90,6 +90,8 @@ def compute_coverage(model: Model) -> dict[str, object]:
             ),
             "redriven_messages": sum(event.get("count", 0) for event in by_type["redrive"]),
             "bulk_commits": sum(event["count"] for event in by_type["bulk_total"]),
+            "client_commits": {e["client"]: e["count"] for e in by_type["client_total"]},
+            "token_rotations": len(filter_successes(by_type["token_rotate"])),
             "commit_modes": Counter(event.get("mode", "single") for event in by_type["commit"]),
             "other_successes": {
                 name: len(filter_successes(by_type[name]))

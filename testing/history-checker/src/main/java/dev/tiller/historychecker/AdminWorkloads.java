@@ -259,8 +259,8 @@ final class AdminWorkloads {
   }
 
   /**
-   * Creates a token, uses it on every broker, revokes it, and uses it again on the same
-   * connections.
+   * Creates a token, uses it on every broker, possibly rotates it, revokes it, and uses it again on
+   * the same connections.
    */
   void runRevocationCycle(Random random) {
     sleepMs(random.nextInt(2000));
@@ -274,7 +274,9 @@ final class AdminWorkloads {
     if (createdSecret == null) {
       return;
     }
-    Token token = new Token(name, createdSecret);
+    Token created = new Token(name, createdSecret);
+    Token token =
+        context.featuresEnabled && random.nextBoolean() ? rotateToken(random, created) : created;
     try (TillerClient client =
         context.cluster.connectClient(token.secret(), Duration.ofSeconds(1))) {
       List<Endpoint> endpoints = getTokenEndpoints(token);
@@ -290,6 +292,51 @@ final class AdminWorkloads {
                       .recordCall(event -> admin.revokeToken(name).join())));
       revokedTokens.add(token);
       probeToken(random, token, endpoints);
+    }
+  }
+
+  /** Rotates {@code token}, finishes or cancels that, and returns the secret that stays valid. */
+  private Token rotateToken(Random random, Token token) {
+    String name = token.name();
+    AtomicReference<String> secret = new AtomicReference<>();
+    history
+        .startEvent("token_rotate")
+        .put("name", name)
+        .recordCall(event -> secret.set(admin.rotateToken(name).join()));
+    String newSecret = secret.get();
+    if (newSecret == null) {
+      return token;
+    }
+    boolean finish = random.nextBoolean();
+    Token retained = new Token(name, finish ? newSecret : token.secret());
+    Token revoked = new Token(name + " (rotated)", finish ? token.secret() : newSecret);
+    try (TillerClient client =
+        context.cluster.connectClient(revoked.secret(), Duration.ofSeconds(1))) {
+      List<Endpoint> endpoints = getTokenEndpoints(revoked);
+      endpoints.add(new JavaEndpoint(client));
+      probeValidSecret(random, endpoints);
+      probeValidSecret(random, getTokenEndpoints(retained));
+      context.repeatCall(
+          "token_revoke",
+          event -> {
+            event.put("name", revoked.name());
+            (finish ? admin.finishTokenRotation(name) : admin.cancelTokenRotation(name)).join();
+          });
+      revokedTokens.add(revoked);
+      probeToken(random, revoked, endpoints);
+      probeValidSecret(random, getTokenEndpoints(retained));
+    }
+    return retained;
+  }
+
+  private void probeValidSecret(Random random, List<Endpoint> endpoints) {
+    for (Endpoint endpoint : endpoints) {
+      history
+          .startEvent("expectation")
+          .put("step", "valid_secret")
+          .put("via", endpoint.getName())
+          .put("expected", "OK")
+          .recordCall(event -> endpoint.readState(chooseItem(random, Queues.PIPELINE), "k0"));
     }
   }
 

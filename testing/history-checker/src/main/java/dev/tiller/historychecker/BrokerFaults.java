@@ -40,6 +40,7 @@ final class BrokerFaults {
         cluster.starveBroker(target, 60);
         recordLeaderCount(target);
       }
+      case CONTENTION, CONTENTION_POWER_LOSS -> contendForCore(targets, random);
       case PAUSE -> pauseBroker(target, durationMs);
       case PAUSE_REPEATEDLY ->
           targets.forEach(broker -> pauseBroker(broker, 500 + random.nextInt(2000)));
@@ -103,6 +104,16 @@ final class BrokerFaults {
     return brokers.stream()
         .mapToLong(broker -> cluster.getDisk(broker).discardUnsyncedWrites(random, lossFraction))
         .sum();
+  }
+
+  private void contendForCore(List<Integer> targets, Random random) {
+    int target = targets.get(0);
+    recordLeaderCount(target);
+    var busyLoops = context.startTask(() -> cluster.runBusyLoops(target, 12));
+    sleepMs(3000 + random.nextInt(5000));
+    recordLeaderCount(target);
+    cutPower(targets.subList(1, targets.size()), random);
+    busyLoops.join();
   }
 
   private void fillDisks(List<Integer> brokers, int freeBytes, int durationMs) {

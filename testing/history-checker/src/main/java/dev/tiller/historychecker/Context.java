@@ -55,8 +55,8 @@ final class Context {
   volatile boolean featuresEnabled;
 
   final @Nullable String rootToken;
+  final @Nullable String applicationToken;
   private final HttpClient httpClient;
-  private final @Nullable String applicationToken;
   private final Queue<CompletableFuture<Void>> trackedTasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong lastId = new AtomicLong();
   private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -91,7 +91,10 @@ final class Context {
       int queueId = admin.createQueue(queue, Queues.getOptions(queue)).join().id();
       queueIds.addAll(List.of(queueId, queueId));
     }
-    for (String queue : List.of(Queues.EXPIRING, Queues.RECONFIGURED, Queues.TRANSIENT_SOURCE)) {
+    for (String queue :
+        Queues.concatenateLists(
+            List.of(Queues.EXPIRING, Queues.RECONFIGURED, Queues.TRANSIENT_SOURCE),
+            Queues.OTHER_CLIENTS)) {
       queueIds.add(admin.createQueue(queue, Queues.getOptions(queue)).join().id());
     }
     applicationToken = config.secured() ? createToken("application") : null;

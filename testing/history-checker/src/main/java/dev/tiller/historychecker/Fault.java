@@ -14,6 +14,10 @@ enum Fault {
   PAUSE_REPEATEDLY(Integer.MAX_VALUE),
   /** A broker runs for about a tenth of the time, in pauses that are shorter than a timeout. */
   STARVE(1),
+  /** Busy loops take a broker's core. It needs HISTORY_BROKER_CPUS. */
+  CONTENTION(1),
+  /** The same, and then another broker loses power. */
+  CONTENTION_POWER_LOSS(2),
   POWER_LOSS(1),
   POWER_LOSS_TWO(2),
   POWER_LOSS_ALL(Integer.MAX_VALUE),

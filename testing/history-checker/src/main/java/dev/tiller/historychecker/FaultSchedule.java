@@ -48,6 +48,9 @@ final class FaultSchedule {
           names.isEmpty()
               ? EnumSet.complementOf(EnumSet.of(Fault.ROLLBACK_ALL))
               : names.stream().map(name -> Fault.valueOf(name.toUpperCase(Locale.ROOT))).toList());
+      if (context.config.brokerCpus().isEmpty()) {
+        pendingFaults.removeAll(List.of(Fault.CONTENTION, Fault.CONTENTION_POWER_LOSS));
+      }
       Collections.shuffle(pendingFaults, random);
     }
     injectFault(pendingFaults.remove(0), new Random(random.nextLong()));

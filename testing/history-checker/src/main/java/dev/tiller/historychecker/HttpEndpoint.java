@@ -294,13 +294,37 @@ record HttpEndpoint(
     }
   }
 
+  /** Returns the reply to an SQS action, also if it is an error that an SDK would not retry. */
+  JsonNode callSqs(String action, String invocationId, Map<String, Object> body) {
+    try {
+      HttpRequest.Builder request =
+          createRequest("/")
+              .header("Content-Type", "application/x-amz-json-1.0")
+              .header("X-Amz-Target", "AmazonSQS." + action)
+              .header("amz-sdk-invocation-id", invocationId)
+              .POST(HttpRequest.BodyPublishers.ofByteArray(History.JSON.writeValueAsBytes(body)));
+      if (token != null) {
+        request.header("X-Amz-Security-Token", token);
+      }
+      var response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() == 429 || response.statusCode() >= 500) {
+        throw new TillerException(ErrorCode.OUTCOME_UNKNOWN, response.body());
+      }
+      return History.JSON.readTree(response.body());
+    } catch (IOException | InterruptedException exception) {
+      throw new TillerException(ErrorCode.OUTCOME_UNKNOWN, "no HTTP response: " + exception);
+    }
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
+    String scheme = token == null ? "http://" : "https://";
+    return HttpRequest.newBuilder(URI.create(scheme + address + path)).timeout(timeout);
+  }
+
   /** Sends a POST, or a GET if {@code body} is null. */
   private HttpResponse<String> sendRequest(String path, @Nullable Map<String, Object> body)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-                URI.create((token == null ? "http://" : "https://") + address + path))
-            .timeout(timeout);
+    HttpRequest.Builder request = createRequest(path);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

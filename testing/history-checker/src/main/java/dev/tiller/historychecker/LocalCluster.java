@@ -200,6 +200,9 @@ final class LocalCluster {
                 String.join(",", getAddresses()),
                 "--set",
                 "loop-count=" + config.loopCount()));
+    if (broker <= config.brokerCpus().size()) {
+      command.addAll(0, List.of("taskset", "-c", config.brokerCpus().get(broker - 1)));
+    }
     command.addAll(
         config.secured()
             ? List.of("--security-dir", getSecurityDirectory().resolve("broker").toString())
@@ -233,6 +236,18 @@ final class LocalCluster {
       String cycle = "kill -STOP $0; sleep 0.18; kill -CONT $0; sleep 0.02;";
       runCommand("bash", "-c", cycle.repeat(cycleCount), Long.toString(process.pid()));
     }
+  }
+
+  /** Runs eight busy loops on the core of {@code broker}, and waits for them to end. */
+  void runBusyLoops(int broker, int durationSeconds) {
+    String loop = "timeout " + durationSeconds + " sh -c 'while :; do :; done' & ";
+    runCommand(
+        "taskset",
+        "-c",
+        config.brokerCpus().get(broker - 1),
+        "bash",
+        "-c",
+        loop.repeat(8) + "wait");
   }
 
   static void deleteDirectory(Path directory) {

@@ -32,6 +32,8 @@ public final class Main {
   private final BulkLoad bulkLoad;
   private final Backups backups;
   private final FeatureWorkloads features;
+  private final List<ClientLoad> clientLoads;
+  private final List<SqsLoad> sqsLoads;
 
   private Main(Context context) {
     this.context = context;
@@ -44,6 +46,11 @@ public final class Main {
     bulkLoad = new BulkLoad(context);
     backups = new Backups(context, bulkLoad);
     features = new FeatureWorkloads(context, producers, consumers);
+    clientLoads =
+        List.of(
+            new ClientLoad(context, "python", "python3", "python_load.py"),
+            new ClientLoad(context, "typescript", "node", "typescript-load.mjs"));
+    sqsLoads = Queues.SQS.stream().map(queue -> new SqsLoad(context, queue)).toList();
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -92,7 +99,9 @@ public final class Main {
                 "purged", random -> consumers.consumeQueue(Queues.PURGED),
                 "minority", random -> consumers.consumeQueue(Queues.MINORITY)),
             () -> context.consuming);
-    List<String> queues = Queues.concatenateLists(Queues.PERMANENT, BulkLoad.QUEUES);
+    List<String> queues =
+        Queues.concatenateLists(
+            Queues.PERMANENT, Queues.concatenateLists(BulkLoad.QUEUES, Queues.OTHER_CLIENTS));
     if (!context.waitUntilQueuesEmpty(context.admin.getMessageAdmin(), queues, 90_000)) {
       // The recovery check has already failed. Without this wait, the remaining backlog would also
       // count as lost.
@@ -103,6 +112,10 @@ public final class Main {
     context.consuming = false;
     CompletableFuture.allOf(consumerLoops, finalLoops).join();
     bulkLoad.recordFinalStates();
+    for (ClientLoad clientLoad : clientLoads) {
+      clientLoad.recordFinalStates();
+    }
+    sqsLoads.forEach(SqsLoad::recordFinalStates);
     probes.recordFinalContents();
     recordFinalStates();
     backups.restoreBackup();
@@ -159,13 +172,22 @@ public final class Main {
   }
 
   private Map<String, Consumer<Random>> createFeatureSteps() {
-    return Map.of(
-        "idempotent", new IdempotentSends(context, producers)::sendRepeatedly,
-        "subscription", features::toggleSubscription,
-        "feature-sends", features::sendMessages,
-        "paced-sends", features::sendPacedBurst,
-        "queue-quota", features::runQueueQuotaCycle,
-        "backup", backups::createBackup);
+    Map<String, Consumer<Random>> steps =
+        new LinkedHashMap<>(
+            Map.of(
+                "idempotent", new IdempotentSends(context, producers)::sendRepeatedly,
+                "subscription", features::toggleSubscription,
+                "feature-sends", features::sendMessages,
+                "paced-sends", features::sendPacedBurst,
+                "queue-quota", features::runQueueQuotaCycle,
+                "backup", backups::createBackup));
+    clientLoads.forEach(load -> steps.put("client-" + steps.size(), random -> load.runProgram()));
+    for (SqsLoad load : sqsLoads) {
+      IntStream.range(0, SqsLoad.SENDER_COUNT)
+          .forEach(
+              index -> steps.put("sqs-" + steps.size(), random -> load.sendBatch(random, index)));
+    }
+    return steps;
   }
 
   private Map<String, Consumer<Random>> createConsumerSteps() {
@@ -189,6 +211,8 @@ public final class Main {
     for (String queue : List.of(Queues.MESSAGE_TTL, Queues.QUOTA)) {
       steps.put(queue, random -> features.consumeIntermittently(random, queue));
     }
+    sqsLoads.forEach(
+        load -> addCopies(steps, "sqs-consumer-" + steps.size(), 3, load::consumeMessages));
     steps.put("deadline", consumers::consumeAfterDeadline);
     steps.put("redrive", admin::redriveMessages);
     steps.put("retry-parked", admin::retryParkedKeys);

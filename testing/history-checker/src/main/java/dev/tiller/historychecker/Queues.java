@@ -90,7 +90,19 @@ final class Queues {
   static final List<String> RESTORED =
       concatenateLists(INSPECTED, List.of(LOW_LEVEL, DEADLINE, TIMERS, SUBSCRIBED, FILTERED));
 
+  static final List<String> SQS = List.of("p.sqs", "p.sqs.fifo");
+
+  /** The queues of {@link SqsLoad} and {@link ClientLoad}. */
+  static final List<String> OTHER_CLIENTS =
+      concatenateLists(
+          SQS, concatenateLists(getClientPipeline("python"), getClientPipeline("typescript")));
+
   private Queues() {}
+
+  /** Returns the source and the sink of a {@link ClientLoad}. */
+  static List<String> getClientPipeline(String language) {
+    return List.of(PREFIX + language, PREFIX + language + "-sink");
+  }
 
   /** Returns the options that need no feature level. */
   static QueueOptions getOptions(String queue) {
