@@ -297,6 +297,13 @@ public final class RaftNode {
     becomeFollower();
   }
 
+  /** Steps down, has {@code successorId} campaign at once, and suspends its own campaigns. */
+  public void stepDownFor(int successorId) {
+    becomeFollower();
+    election.suspendCampaigns();
+    local.sendMessage(successorId, new TimeoutNow());
+  }
+
   /** Keeps this replica from campaigning for two election timeouts. It still votes. */
   public void suspendCampaigns() {
     election.suspendCampaigns();

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.Role;
@@ -20,6 +21,11 @@ final class LogArchive {
   private final RaftNode node;
   private final EntryPositions positions;
   private final WriteAheadLog wal;
+  private final int electionTicks;
+
+  /** The commit index at the last {@link #electionTicks} ticks with a leader, oldest first. */
+  private final LongArrayFIFOQueue recentCommitIndexes = new LongArrayFIFOQueue();
+
   private long observedTerm;
 
   /** The log's base at the start of {@link #observedTerm}. */
@@ -35,7 +41,8 @@ final class LogArchive {
   /** An index that was committed so long ago that {@link #lastLeaderId} has flushed it. */
   private long lastLeaderIndex;
 
-  LogArchive(RaftNode node, EntryPositions positions, WriteAheadLog wal) {
+  LogArchive(RaftNode node, EntryPositions positions, WriteAheadLog wal, int electionTicks) {
+    this.electionTicks = electionTicks;
     this.node = node;
     this.positions = positions;
     this.wal = wal;
@@ -47,6 +54,7 @@ final class LogArchive {
    */
   void compactLog(long maxBytes, long maxEntryCount) {
     sampleLeader();
+    sampleCommitIndex();
     long releasedPosition = wal.getReleasedPosition();
     long keptPosition = wal.getReadablePosition();
     if (node.getRole() == Role.LEADER && keptPosition < releasedPosition) {
@@ -63,6 +71,15 @@ final class LogArchive {
     long lastIndex = positions.removeBefore(position);
     if (lastIndex > 0) {
       node.compactLog(lastIndex);
+    }
+  }
+
+  private void sampleCommitIndex() {
+    if (node.getLeaderSilenceTicks() == 0) {
+      recentCommitIndexes.enqueue(node.getCommitIndex());
+      if (recentCommitIndexes.size() - 1 > electionTicks) {
+        recentCommitIndexes.dequeueLong();
+      }
     }
   }
 
@@ -111,14 +128,17 @@ final class LogArchive {
 
   /**
    * Returns the lowest WAL position that a peer may need. An unavailable shard retains its whole
-   * log: it waits for an absent peer, and would otherwise also wait for that peer's snapshot.
+   * log: it waits for an absent peer, and would otherwise also wait for that peer's snapshot. A
+   * follower retains what was committed in the election timeout before its last leader contact,
+   * because it may have to send that to another follower once it detects the leader's failure.
    */
   long getUnreplicatedPosition() {
-    if (!node.isGroupAvailable()) {
+    if (!node.isGroupAvailable() || recentCommitIndexes.isEmpty()) {
       return positions.getPositionAfter(node.getBaseIndex());
     }
-    return node.getRole() == Role.LEADER
-        ? positions.getPositionAfter(node.getReplicatedIndex())
-        : EntryPositions.NO_POSITION;
+    return positions.getPositionAfter(
+        node.getRole() == Role.LEADER
+            ? node.getReplicatedIndex()
+            : recentCommitIndexes.firstLong());
   }
 }

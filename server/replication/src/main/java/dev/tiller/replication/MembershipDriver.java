@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import java.util.Comparator;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftNode;
@@ -29,6 +30,7 @@ final class MembershipDriver {
   private final IntPredicate isFollowerDamaged;
   private final long[] recentCommitIndexes = new long[LAG_TICKS + 1];
   private final Map<Integer, Long> targetProcessIds = new HashMap<>();
+  private final Map<Integer, Long> firstMatchIndexesByLearner = new HashMap<>();
   private long tickCount;
   private long lastProgressTick;
   private List<Integer> targetVoterIds = List.of();
@@ -59,6 +61,7 @@ final class MembershipDriver {
     if (targetVoterIds.isEmpty()) {
       urgencyEndTick = target.urgent() ? tickCount + MAX_URGENT_TICKS : 0;
       targetProcessIds.clear();
+      firstMatchIndexesByLearner.clear();
     }
     targetVoterIds = target.voterIds();
     targetLeaderId = target.leaderId();
@@ -137,12 +140,12 @@ final class MembershipDriver {
         && (transferLeadership(voterIds) || node.isTransferringLeadership())) {
       return;
     }
-    if (node.getStatus().followers().stream()
+    node.getStatus().followers().stream()
         .filter(follower -> voterIds.contains(follower.replicaId()))
         .filter(follower -> follower.active() && !isFollowerDamaged.test(follower.replicaId()))
-        .anyMatch(follower -> follower.matchIndex() == node.getLastIndex())) {
-      node.stepDown();
-    }
+        .filter(follower -> follower.matchIndex() == node.getLastIndex())
+        .max(Comparator.comparing(FollowerStatus::verified))
+        .ifPresent(successor -> node.stepDownFor(successor.replicaId()));
   }
 
   /**
@@ -245,7 +248,7 @@ final class MembershipDriver {
             .toList();
     for (int targetId : joiningIds) {
       if (Memberships.isLearner(membership, targetId)) {
-        node.promoteLearner(targetId);
+        promoteIfVotersReachedLogStart(targetId);
       } else {
         node.addLearner(targetId);
       }
@@ -266,6 +269,29 @@ final class MembershipDriver {
     } else {
       // The node accepts one change at a time and never removes itself.
       surplusIds.forEach(node::removeMember);
+    }
+  }
+
+  /**
+   * A learner's log starts at its snapshot. If it succeeded this leader, a voter whose log ends
+   * earlier would need a snapshot too, and the shard would wait for it. Lagging voters are ignored,
+   * since the move may be replacing them.
+   */
+  private void promoteIfVotersReachedLogStart(int learnerId) {
+    List<FollowerStatus> followers = node.getStatus().followers();
+    for (FollowerStatus follower : followers) {
+      if (follower.replicaId() == learnerId && follower.matchIndex() > 0) {
+        firstMatchIndexesByLearner.putIfAbsent(
+            learnerId, Math.min(follower.matchIndex(), node.getCommitIndex()));
+      }
+    }
+    long requiredIndex = firstMatchIndexesByLearner.getOrDefault(learnerId, 0L);
+    List<Integer> laggingIds = listLaggingFollowers();
+    if (followers.stream()
+        .filter(follower -> Memberships.isVoter(node.getMembership(), follower.replicaId()))
+        .filter(follower -> !laggingIds.contains(follower.replicaId()))
+        .allMatch(follower -> follower.matchIndex() >= requiredIndex)) {
+      node.promoteLearner(learnerId);
     }
   }
 

@@ -96,7 +96,8 @@ final class Replica implements LoopIo.FlushListener {
             claim);
     positions = shard.log.getPositions();
     positions.truncateAfter(node.getLastIndex());
-    logArchive = new LogArchive(node, positions, host.storage.getWal());
+    int electionTicks = host.settings.raft().electionTicks();
+    logArchive = new LogArchive(node, positions, host.storage.getWal(), electionTicks);
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
     snapshotSenders =
         new SnapshotSenders(shard, node, rows, this::isBeingRepaired, this::onUnreadableRows);
@@ -108,7 +109,6 @@ final class Replica implements LoopIo.FlushListener {
             node, shard.shardId, loop.eventLoop, host.environment.leaderChangeListener());
     routePublisher = new RoutePublisher(shard.shardId, node, rows, host.directory);
     catchUpLimiter = new CatchUpLimiter(node, host.disk, host.settings);
-    int electionTicks = host.settings.raft().electionTicks();
     followerRepairs =
         new FollowerRepairs(
             node,
