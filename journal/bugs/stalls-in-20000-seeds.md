@@ -17,9 +17,6 @@ Each fix's scripted test fails without it. The two seeds cannot confirm them, si
 Seed 27001297 on 61836076 found another stall: a candidate with a full disk could not flush its term, won the votes twice, and so restarted the others' timers twice.
 It now skips the next election. `ElectionTest`
 
-**Seed 27004671 on 61836076 is open.** A move had four voters when the leader was cut off. The added replica won, and its log began at its snapshot, one entry after the end of the log of a voter that the quorum needed.
-That voter therefore took a whole snapshot, which was still streaming after 10 s. The fourth voter had the entry, but only leaders send entries.
-
 ## What the fixes exposed
 
 | Change | Exposed | Fix |
@@ -29,12 +26,6 @@ That voter therefore took a whole snapshot, which was still streaming after 10 s
 
 After that fix, another seed ended with outputs that wait for a full shard. That state is documented, so the comparison of replicas now accepts it.
 
-## After the changes to demotion and elections
+## Later seeds
 
-Three of at least 26,000 fresh seeds failed, none with a wrong answer: 15,000 from 28000001 on ce97dcf8, and 11,000 from 29000001 on adf752cc. None has been traced.
-
-| Seed | Failure |
-|---|---|
-| 28008072 | The controller did not answer for 60 s during a one-way partition. |
-| 28009824 | A paused broker was not drained. |
-| 29003757 | A shard of five replicas had a healthy majority, but no working leader for 3 s. |
+[The next stalls](stalls-after-demotion.md) have their own entry.

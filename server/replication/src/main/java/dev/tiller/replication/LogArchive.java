@@ -1,6 +1,5 @@
 package dev.tiller.replication;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.Role;
@@ -8,6 +7,7 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.storage.wal.WriteAheadLog;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /**
  * Compacts a replica's log. It keeps released entries for an absent follower while they are smaller

@@ -1,12 +1,12 @@
 package dev.tiller.replication;
 
-import java.util.Comparator;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.Role;
 import dev.tiller.shard.replica.MoveTarget;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.RowKey;
 import dev.tiller.shard.replica.MoveTarget;
 import dev.tiller.shard.replica.ReplicaStatus;
-import dev.tiller.shard.RowKey;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

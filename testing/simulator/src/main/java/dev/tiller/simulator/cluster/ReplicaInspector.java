@@ -87,16 +87,29 @@ public final class ReplicaInspector {
                                     replica.membership().voterIds())));
   }
 
-  /** Returns whether every broker answers, and leads no shard with a demoted voter. */
+  /**
+   * Returns whether every broker answers, and no leader has a demoted voter or a promotion that is
+   * uncommitted, which its followers may lack.
+   */
   public boolean areAllVotersPromoted() {
-    return cluster.listBrokers().stream()
-        .map(this::findReplicas)
-        .allMatch(
-            replicas ->
-                replicas != null
-                    && replicas.stream()
-                        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
-                        .noneMatch(replica -> replica.membership().demotedVoterId() != 0));
+    List<ReplicaStatus> replicas = new ArrayList<>();
+    for (SimulatedBroker machine : cluster.listBrokers()) {
+      List<ReplicaStatus> brokerReplicas = findReplicas(machine);
+      if (brokerReplicas == null) {
+        return false;
+      }
+      replicas.addAll(brokerReplicas);
+    }
+    return replicas.stream()
+        .filter(replica -> replica.membership().demotedVoterId() != 0)
+        .noneMatch(demoting -> isDemotionInEffect(demoting, replicas));
+  }
+
+  private static boolean isDemotionInEffect(ReplicaStatus demoting, List<ReplicaStatus> replicas) {
+    return replicas.stream()
+        .filter(replica -> replica.shardId() == demoting.shardId())
+        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
+        .anyMatch(leader -> leader.equals(demoting) || !leader.membership().committed());
   }
 
   /** Returns whether a broker's metadata has every shard with the replicas that it has now. */

@@ -63,6 +63,7 @@ public final class FaultInjector {
   private boolean bitFlipped;
   private boolean clientLinkFailed;
   private long lastRepairMs;
+  private long lastDelayedFrameMs;
 
   public FaultInjector(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
@@ -124,6 +125,7 @@ public final class FaultInjector {
         || !scheduler.drawChance(LASTING_FAULT_PROBABILITY)) {
       return;
     }
+    scheduler.runForMs(Math.max(0, lastDelayedFrameMs - scheduler.getNowMs()));
     scheduler.runUntil(
         new ReplicaInspector(cluster)::areAllVotersVerified,
         SimulatedCluster.PROGRESS_TIMEOUT_MS,
@@ -212,6 +214,8 @@ public final class FaultInjector {
       case UNRELIABLE_FRAMES -> {
         network.setFrameFaultProbability(scheduler.drawValue(2, 10, 40) / 100.0);
         scheduler.scheduleAfterMs(durationMs, () -> network.setFrameFaultProbability(0));
+        long endMs = scheduler.getNowMs() + durationMs + SimulatedNetwork.MAX_FRAME_DELAY_MS;
+        lastDelayedFrameMs = Math.max(lastDelayedFrameMs, endMs);
       }
       case LATE_REQUESTS -> holdRequests(durationMs);
       case DISK_STALL -> broker.stallDisk(durationMs);

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated connection. */
 final class Endpoint implements Connection {
-  private static final int MAX_FRAME_DELAY_MS = 2000;
 
   private record ArrivedFrame(Endpoint sender, SentFrame content, FrameWork work) {}
 
@@ -186,7 +185,10 @@ final class Endpoint implements Connection {
   }
 
   private void deliverLate(SentFrame frame) {
-    long delayNanos = scheduler.getRandom().nextLong(MAX_FRAME_DELAY_MS * Scheduler.NANOS_PER_MS);
+    long delayNanos =
+        scheduler
+            .getRandom()
+            .nextLong(SimulatedNetwork.MAX_FRAME_DELAY_MS * Scheduler.NANOS_PER_MS);
     scheduler.scheduleAt(
         Math.max(lastArrivalNanos, scheduler.getNowNanos()) + delayNanos, createDelivery(frame));
   }

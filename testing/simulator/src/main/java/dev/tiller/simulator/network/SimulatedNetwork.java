@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * connection is reset first.
  */
 public final class SimulatedNetwork implements Network {
+  /** The longest delay of a disturbed frame, which occupies its link's buffer until it arrives. */
+  public static final int MAX_FRAME_DELAY_MS = 2000;
+
   private record Binding(List<EventLoop> loops, Function<Connection, ConnectionHandler> acceptor) {}
 
   /** A request in transit. Its {@code body} is on the heap. */

@@ -1,0 +1,36 @@
+# Stalls after the changes to demotion and elections
+
+Three of at least 26,000 fresh seeds failed, none with a wrong answer: 15,000 from 28000001 on ce97dcf8, and 11,000 from 29000001 on adf752cc.
+Three earlier seeds were also unexplained. Each was replayed on its own commit, and its trace was filtered to one shard.
+
+## Bugs in the broker
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 29003757 on adf752cc | Five replicas had no working leader for 3 s | Two voters needed a snapshot, which the damaged leader could not read. It stepped down for an intact voter, but nobody campaigned for 1.1 s. It then won again, three times, because equal logs are ordered by ID. | It sends `TimeoutNow` to that voter, and does not campaign for 2 s. |
+| 27004671 on 61836076, 30000225 on fe372fd2 | A shard did not answer for 10 s after its leader was cut off | One follower lacked the leader's last entry. The other had checkpointed and released it in the 0.3 s before it detected the failure, so it had to send a snapshot, on which the quorum depended. | A follower retains what was committed in the election timeout before its last leader contact. |
+
+`SuccessionTest` fails without each fix. The seeds cannot confirm them, since a fix changes the run before the stall.
+
+The second bug needs a `wal-retention-ms` below the time to detect a failure. These seeds drew 300 ms, and the default is 5 s, so the fix retains nothing more with default settings.
+Sending the followers the leader's lowest match index would also cover a voter that lags by more than a second, but needs a new field in every append request.
+
+**A wrong guess.** Seed 27004671 was first blamed on its move: the successor was the new replica, so its log seemed to begin too late. Its snapshot in fact ended
+at least 15 entries before the missing one. That cause was possible nonetheless, since the learner was promoted 0.1 s after its snapshot and a deferred voter can be further behind.
+A learner is therefore promoted only once every voter that does not lag has reached its snapshot.
+
+## Errors in the simulator
+
+A lasting fault requires progress, so it must be the only fault. Twice it began during a demotion, when a shard [needs both other voters](../voter-demotion.md).
+Both seeds demote after 0.4 s.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 28008072 on ce97dcf8 | The controller did not answer for 60 s | The simulator waits for all promotions, but read the leader's uncommitted membership. It cut the leader off 8 ms after that entry was appended, and no follower had it. | The promotion must be committed, within the same 3 s. |
+| 28009824 on ce97dcf8 | A paused broker was not drained | A repeated frame of a fault that had ended was delayed by 1.3 s, and filled its link's buffer of 2,000 bytes. The leader began to demote the silent voter 6 ms before it was paused for good. | A lasting fault waits for delayed frames. |
+| 27300237 on 47166737 | A healthy voter stayed demoted | It refused connections, and with an incomplete log it sent no pre-vote. | 4a955ef0 had corrected the check. The seed passes with that change alone. |
+
+Seed 27101202 ended in the same state as 27300237, on a build that no longer exists.
+
+The two remaining voters of seed 28009824 were both verified, so letting them elect a leader looks safe. It is not: the absent leader may have appended the next step, and would form
+a pair with a disk that is rolled back later. The model's `PAIR_OR_FULL_QUORUM` shows such a loss.
