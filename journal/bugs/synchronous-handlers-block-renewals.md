@@ -48,10 +48,27 @@ The shorter interval looked best on free cores. But every waiting thread wakes o
 one core, and changed a setting of the whole process. The second remedy was chosen. Its prototype probed before every start; the worker now probes only at
 multiples of the safe count, and not at all while handlers take under 20 ms. That form had no extra call with leases of 5, 3 and 2 s on free cores, at full speed.
 
-Handlers that all block first pass that check, and remain a known issue. A renewer in another process would cover them. It was not built: it must stop
-when its parent is paused, and an embedded interpreter has no executable to start.
+### Handlers that block first
+
+These pass that check. With 64 runnable threads, one acquisition of the lock takes about 0.3 s, so no thread of that process can keep a short lease.
+
+| Option | Verdict |
+|---|---|
+| Lengthen each lease by the worst delay of a renewal | Not built. It must precede the contention, so every worker that only waits for I/O would hold its keys for 13 s after a crash. |
+| A request that makes the gateway repeat the renewals while its connection is open | Not built. Each receive would need a connection of its own. |
+| A forked renewer, which would inherit the TLS context | Not built. It would also keep the application's sockets and memory. |
+| **A new process that renews the leases whose own renewal is late** | Chosen. The parent's lists of leases are its heartbeat, which needs about three acquisitions and may be late by seconds. |
+
+The same 128 messages, blocking first, over TLS on a loaded machine, one run each of at most 70 s:
+
+| Lease | Before: calls, commits, refused commits | With the process |
+|---|---|---|
+| 2 s | 127, 57, 64 | 128, 128, 0 |
+| 0.6 s | 192, 0, 128 | 128, 128, 0 |
+
+The price is a second interpreter, and that a paused worker keeps its leases for longer: 7 s with 64 of them. [Client internals](../../docs/internals/clients.md#pythons-renewal-process) lists what it does not cover.
 
 ## Test
 
 In `worker.test.js`, "commits and renewals leave between synchronous handlers" fails without the time slices, and both "a lease is renewed" tests fail without the thread.
-In `test_contention.py`, 38 handlers started without the check, where the test allows 24.
+In `test_contention.py`, 38 handlers started without the check, where the test allows 24. Its test of handlers that become busy together fails without the process.

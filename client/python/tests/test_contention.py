@@ -1,12 +1,13 @@
 """Workers whose handlers use the CPU. They run in another process than the mock broker."""
 
+import signal
 import subprocess
 import sys
 import time
 import unittest
 from itertools import pairwise
 
-from mock_broker import JsonObject, MockBroker, Request, wait_until
+from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, wait_until
 
 HANDLER_COUNT = 64
 
@@ -44,7 +45,8 @@ class ContentionTest(unittest.TestCase):
     def start_worker(self, lease_ms: int, barrier_size: int) -> subprocess.Popen[bytes]:
         self.broker.deliver_keys(*map(str, range(HANDLER_COUNT)), lease_ms=lease_ms)
         command = [sys.executable, "-B", "-c", WORKER_SCRIPT, self.broker.url, str(barrier_size)]
-        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        pipe = subprocess.PIPE
+        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe)
         self.enterContext(process)
         self.addCleanup(process.kill)
         return process
@@ -58,11 +60,17 @@ class ContentionTest(unittest.TestCase):
         started_count = len(process.communicate()[0])
         self.assertIn(started_count, range(4, 25))
 
-    @unittest.expectedFailure
-    def test_handlers_that_become_busy_together_keep_short_leases(self) -> None:
+    def start_busy_worker(self) -> subprocess.Popen[bytes]:
         process = self.start_worker(lease_ms=600, barrier_size=HANDLER_COUNT)
         assert process.stdout
         process.stdout.read(HANDLER_COUNT)
+        return process
+
+    def wait_until_renewals_stop(self) -> None:
+        wait_until(lambda: time.monotonic() - self.renewal_times[-1] > 2)
+
+    def test_handlers_that_become_busy_together_keep_short_leases(self) -> None:
+        self.start_busy_worker()
 
         start_time = time.monotonic()
         time.sleep(5)
@@ -70,3 +78,20 @@ class ContentionTest(unittest.TestCase):
         later_times = [moment for moment in self.renewal_times if moment > start_time]
         times = [start_time, *later_times, time.monotonic()]
         self.assertLess(max(end - start for start, end in pairwise(times)), 0.6)
+
+    def test_renewals_stop_while_the_worker_is_paused(self) -> None:
+        process = self.start_busy_worker()
+        wait_until(lambda: self.renewal_times)
+
+        process.send_signal(signal.SIGSTOP)
+
+        self.wait_until_renewals_stop()
+
+    def test_renewal_process_ends_with_a_killed_worker(self) -> None:
+        process = self.start_busy_worker()
+        wait_until(lambda: self.renewal_times)
+
+        process.kill()
+
+        # The renewal process shares the standard error, which therefore ends after both.
+        self.assertEqual(process.communicate(timeout=TIMEOUT_S)[1], b"")

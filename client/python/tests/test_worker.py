@@ -61,6 +61,16 @@ class WorkerTest(unittest.TestCase):
         self.broker.deliver_keys("key")
         await started.wait()
 
+    def test_frozen_application_is_not_started_as_a_renewal_process(self) -> None:
+        keys = [f"blocked-{index}" for index in range(16)]
+        self.broker.deliver_keys(*keys, lease_ms=2000)
+
+        with mock.patch("sys.frozen", True, create=True), self.assertLogs("tiller") as logs:
+            self.client.start_worker("queue", self.handle_message, concurrency=len(keys))
+            wait_until(lambda: len(self.handled_keys) == len(keys))
+
+        self.assertIn("The renewal process cannot run", logs.output[0])
+
     def test_close_in_a_coroutine_lets_handlers_use_the_loop(self) -> None:
         async def close_during_job() -> None:
             await self.start_asyncio_job()

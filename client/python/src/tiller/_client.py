@@ -13,6 +13,7 @@ from functools import partial
 from typing import Any
 from urllib.parse import urlencode
 
+from ._backup_renewer import BackupRenewer
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
 from ._idempotent import IdempotentReceipt, add_idempotency
@@ -42,13 +43,15 @@ class ClientResources:
     """What a client owns in one process."""
 
     transport: Transport
+    backup_renewer: BackupRenewer
     workers: set[Closeable] = field(default_factory=set)
     producers: set[Closeable] = field(default_factory=set)
     closing: threading.Event = field(default_factory=threading.Event)
     closed: threading.Event = field(default_factory=threading.Event)
 
     def reopen_in_child(self) -> "ClientResources":
-        resources = ClientResources(self.transport.reopen_in_child())
+        transport = self.transport.reopen_in_child()
+        resources = ClientResources(transport, BackupRenewer(transport))
         if self.closing.is_set():
             resources.closing.set()
             resources.closed.set()
@@ -80,7 +83,8 @@ class Client(Closeable):
         _check_range("send_timeout", send_timeout, 0.1, threading.TIMEOUT_MAX)
         _check_range("send_buffer_bytes", send_buffer_bytes, 1, math.inf)
         urls = urls.split(",") if isinstance(urls, str) else urls
-        resources = ClientResources(Transport(urls, token, ssl_context))
+        transport = Transport(urls, token, ssl_context)
+        resources = ClientResources(transport, BackupRenewer(transport))
         self._resources_by_process = ProcessLocal(resources, ClientResources.reopen_in_child)
         self._settings = ProducerSettings(
             send_timeout,
@@ -194,6 +198,7 @@ class Client(Closeable):
         )
         worker = Worker(
             self._resources.transport,
+            self._resources.backup_renewer,
             options,
             concurrency,
             max_run_length,
@@ -333,6 +338,7 @@ class Client(Closeable):
             for resource in resources:
                 resource._finish_closing(deadline)
         self._resources.closed.set()
+        self._resources.backup_renewer.close()
         self._resources.transport.close()
 
 

@@ -11,6 +11,22 @@ PROBE_ACQUISITION_COUNT = 5
 PROBE_SLEEP_S = 0.0001
 # A renewal acquires the lock several times as often as a probe.
 PROBES_PER_LEASE = 40
+# These include a margin, since the lock is not fair.
+ACQUISITIONS_PER_RENEWAL = 40
+ACQUISITIONS_PER_HEARTBEAT = 20
+MIN_HEARTBEAT_TIMEOUT_S = 0.5
+MAX_HEARTBEAT_TIMEOUT_S = 30.0
+
+
+def compute_max_renewal_delay(handler_count: int) -> float:
+    """Returns the lease duration that outlasts a renewal while all handlers are runnable."""
+    # One handler delays a renewal by no more than the application's other threads do.
+    return (handler_count - 1) * sys.getswitchinterval() * ACQUISITIONS_PER_RENEWAL
+
+
+def compute_max_heartbeat_delay(handler_count: int) -> float:
+    delay = handler_count * sys.getswitchinterval() * ACQUISITIONS_PER_HEARTBEAT
+    return min(MIN_HEARTBEAT_TIMEOUT_S + delay, MAX_HEARTBEAT_TIMEOUT_S)
 
 
 def compute_safe_handler_count(lease_duration: float) -> int:

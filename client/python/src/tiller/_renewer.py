@@ -71,6 +71,19 @@ class LeaseRenewer:
                 self._schedule_renewal(lease, time.monotonic() + interval)
         return lease
 
+    def adopt_lease(self, handle: str, duration_ms: int, renewal_time: float) -> Lease:
+        """Adds a lease of another process, which is first renewed at `renewal_time`."""
+        lease = Lease(handle, duration_ms, duration_ms / 1000 / RENEWALS_PER_LEASE, -math.inf)
+        with self._condition:
+            self._leases.add(lease)
+            self._schedule_renewal(lease, renewal_time)
+        return lease
+
+    def list_leases(self) -> list[Lease]:
+        """Returns the leases that are being renewed."""
+        leases = self._leases.copy()
+        return [lease for lease in leases if lease.min_expiry_time > -math.inf and not lease.ended]
+
     def confirm_lease(self, lease: Lease, cancelled: threading.Event) -> None:
         """Renews a lease that may have expired. Raises TillerError unless it is then live."""
 

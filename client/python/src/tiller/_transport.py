@@ -131,6 +131,7 @@ class Transport:
         random.shuffle(self._pools)
         self.broker_count = len(self._pools)
         self._pool_index = 0
+        self._ssl_context = ssl_context
         self._process_id = os.getpid()
         self._closed = False
         self._headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
@@ -138,6 +139,34 @@ class Transport:
             if not (token.isascii() and token.isprintable()):
                 raise ValueError("token must consist of printable ASCII characters")
             self._headers["Authorization"] = f"Bearer {token}"
+
+    def export_settings(self) -> JsonObject:
+        """Returns the argument of `import_settings`. It lacks the certificate of a TLS client."""
+        settings: JsonObject = {"urls": [pool.url for pool in self._pools]}
+        if context := self._ssl_context:
+            certificates = map(ssl.DER_cert_to_PEM_cert, context.get_ca_certs(binary_form=True))
+            settings["tls"] = {
+                "authorities": "".join(certificates),
+                "check_hostname": context.check_hostname,
+                "verify_mode": context.verify_mode,
+                "verify_flags": context.verify_flags,
+                "minimum_version": context.minimum_version,
+            }
+        return settings | {"headers": self._headers}
+
+    @staticmethod
+    def import_settings(settings: JsonObject) -> "Transport":
+        """Returns a transport that equals one of another process."""
+        context = None
+        if tls := settings.get("tls"):
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            if authorities := tls.pop("authorities"):
+                context.load_verify_locations(cadata=authorities)
+            for name, value in tls.items():
+                setattr(context, name, value)
+        transport = Transport(settings["urls"], None, context)
+        transport._headers = settings["headers"]
+        return transport
 
     def is_inherited(self) -> bool:
         return self._process_id != os.getpid()

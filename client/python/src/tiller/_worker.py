@@ -9,9 +9,14 @@ from functools import partial
 from itertools import groupby
 from queue import Empty, SimpleQueue
 
+from ._backup_renewer import BackupRenewer
 from ._closeable import Closeable
 from ._commits import CommitBatcher
-from ._contention import compute_safe_handler_count, is_interpreter_contended
+from ._contention import (
+    compute_max_renewal_delay,
+    compute_safe_handler_count,
+    is_interpreter_contended,
+)
 from ._event_loop import join_thread
 from ._messages import JsonObject, encode_json
 from ._next_receive import NO_DELIVERIES, NextReceive, Received
@@ -43,6 +48,7 @@ class Worker(Closeable):
     def __init__(
         self,
         transport: Transport,
+        backup_renewer: BackupRenewer,
         options: RunOptions,
         concurrency: int,
         max_run_length: int,
@@ -51,6 +57,7 @@ class Worker(Closeable):
     ) -> None:
         self._receive_path = format_path("queues", options.queue, "receive")
         self._transport = transport
+        self._backup_renewer = backup_renewer
         self._options = options
         self._concurrency = concurrency
         self._max_run_length = max_run_length
@@ -61,11 +68,14 @@ class Worker(Closeable):
         self._handling_count = 0
         self._run_count = 0
         self._message_cost = 1.0
+        self._lease_duration = 0.0
         self._stopping = threading.Event()
         self._aborted = threading.Event()
         # If a thread cannot start, the caller gets the error and the other threads end.
         with ExitStack() as stack:
             self._renewer = stack.enter_context(closing(LeaseRenewer(transport)))
+            backup_renewer.renewers.add(self._renewer)
+            stack.callback(backup_renewer.renewers.discard, self._renewer)
             batcher = stack.enter_context(closing(CommitBatcher(transport)))
             retry_batcher = stack.enter_context(closing(CommitBatcher(transport)))
             self._services = RunServices(
@@ -112,6 +122,9 @@ class Worker(Closeable):
             self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
             return NO_DELIVERIES
         runs = list(self._create_runs(received))
+        self._lease_duration = first["lease_ms"] / 1000
+        if self._message_cost >= 1:
+            self._backup_renewer.publish_leases()
         if self._concurrency > 1 or len(runs) > 1:
             # With more handlers, commits share requests, and overlap the receives.
             self._start_runs(runs)
@@ -153,8 +166,15 @@ class Worker(Closeable):
         """Returns how many runs may start, or 0 once the worker is stopping."""
         self._wait_until(lambda: self._count_free_slots() > 0)
         self._wait_until(lambda: self._count_free_slots() == self._concurrency, LINGER_S)
+        # The leases in a reply could expire before this thread has read it.
+        while self._is_renewal_delayed() and not self._stopping.is_set():
+            self._wait_until(lambda: self._handling_count == 0, CONTENTION_POLL_S)
         is_stopped = self._stopping.is_set() or self._transport.is_inherited()
         return 0 if is_stopped else self._count_free_slots()
+
+    def _is_renewal_delayed(self) -> bool:
+        is_possible = compute_max_renewal_delay(self._handling_count) > self._lease_duration > 0
+        return is_possible and is_interpreter_contended(self._lease_duration)
 
     def _count_free_slots(self) -> int:
         return self._concurrency - max(self._handling_count, self._run_count - MAX_PENDING_COMMITS)
@@ -280,3 +300,4 @@ class Worker(Closeable):
             join_thread(joined_thread := self._thread, deadline)
         self._aborted.set()
         self._renewer.close()
+        self._backup_renewer.renewers.discard(self._renewer)
