@@ -44,6 +44,26 @@ class NextReceiveTest(unittest.TestCase):
         self.assertEqual(actions, ["receive", "commits", "commits"])
         self.assertEqual(self.broker.list_bodies("commits")[0]["receive"]["queue"], "queue")
 
+    def test_commit_with_outputs_does_not_wait_for_the_reply_to_the_next_receive(self) -> None:
+        answered = threading.Event()
+        self.addCleanup(answered.set)
+
+        def answer_receive(request: Request) -> JsonObject:
+            if len(self.broker.list_bodies("receive")) > 1:
+                answered.wait(2 * TIMEOUT_S)
+            return self.broker.create_reply(request)
+
+        self.broker.routes["receive"] = answer_receive
+        self.client.start_worker(
+            "queue",
+            lambda message, transaction: transaction.send("output", message.key, ""),
+            on_commit=lambda message, _: self.committed_keys.append(message.key),
+        )
+
+        wait_until(lambda: self.committed_keys and len(self.broker.list_bodies("receive")) > 1)
+        self.assertEqual(len(self.broker.list_bodies("receive")), 2)
+        self.assertNotIn("receive", self.broker.list_bodies("commits")[0])
+
     def test_refusal_of_the_receive_does_not_fail_the_commit(self) -> None:
         self.broker.routes["commits"] = lambda request: (
             create_problem("INVALID_REQUEST")

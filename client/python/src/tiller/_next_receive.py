@@ -3,12 +3,15 @@
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from http.client import HTTPConnection
 from typing import NamedTuple
 
 from ._commits import COMMITS_PATH, CommitBatcher
 from ._errors import TillerError
 from ._messages import JsonObject, encode_json
-from ._transport import Transport
+from ._transport import Transport, wait_until_readable
+
+DELAYED_REPLY_S = 1.0
 
 
 class Received(NamedTuple):
@@ -45,9 +48,7 @@ class NextReceive:
         commit: Future[None] = Future()
         request_time = time.monotonic()
         try:
-            reply = self._transport.send_batch_request(
-                COMMITS_PATH, body, 1, on_delay=self._on_reply_delayed
-            )
+            reply = self._transport.send_batch_request(COMMITS_PATH, body, 1, on_sent=self._on_sent)
         except TillerError as error:
             # A broker reports an invalid commit in its result, so this concerns the receive.
             if error.code == "INVALID_REQUEST":
@@ -65,5 +66,6 @@ class NextReceive:
             self.received = received
         return commit
 
-    def _on_reply_delayed(self) -> None:
-        self.is_receiver_replaced = self._replace_receiver()
+    def _on_sent(self, connection: HTTPConnection) -> None:
+        if not wait_until_readable(connection, DELAYED_REPLY_S):
+            self.is_receiver_replaced = self._replace_receiver()

@@ -46,6 +46,7 @@ OUTAGE_CODES = {"OUTCOME_UNKNOWN", "UNAVAILABLE"}
 # A release that times out this often while renewals succeed is abandoned, so the lease expires.
 MAX_RENEWED_RELEASE_TIMEOUTS = 2
 
+CommitSender = Callable[[bytes], Future[None]]
 CommitListener = Callable[[Message, TillerError | None], None]
 ErrorListener = Callable[[BaseException, Message | None], None]
 
@@ -136,11 +137,14 @@ class Run:
     def has_outputs(self) -> bool:
         return any(effects.outputs for effects in self._handled)
 
-    def start_commit(self, sender: Callable[[bytes], Future[None]]) -> Future[None] | None:
+    def is_handled(self) -> bool:
+        """Returns whether every handler has succeeded."""
+        return len(self._handled) == len(self._deliveries)
+
+    def start_commit(self, sender: CommitSender) -> Future[None] | None:
         """Starts the first attempt of `end_lease` with `sender`, if every handler succeeded."""
-        count = len(self._handled)
-        if count == len(self._deliveries) and not self._aborted.is_set():
-            self._started_commit = sender(self._encode_commit(0, count))
+        if self.is_handled() and not self._aborted.is_set():
+            self._started_commit = sender(self._encode_commit(0, len(self._handled)))
         return self._started_commit
 
     def end_lease(self) -> None:

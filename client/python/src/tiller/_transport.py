@@ -39,7 +39,6 @@ MAX_IDLE_S = 30.0
 # Allows a second attempt after a broker that does not answer.
 REQUEST_TIMEOUT_S = 15.0
 MAX_EXCERPT_BYTES = 200
-DELAYED_REPLY_S = 1.0
 # What a status means if a proxy sent it. The proxy may still have forwarded the request.
 PROXY_REFUSAL_CODES: dict[int, ErrorCode] = {
     400: "INVALID_REQUEST",
@@ -49,6 +48,9 @@ PROXY_REFUSAL_CODES: dict[int, ErrorCode] = {
     413: "TOO_LARGE",
     429: "OVERLOADED",
 }
+
+# Is called between a request and its response.
+SentListener = Callable[[HTTPConnection], None]
 
 
 def format_path(*segments: str) -> str:
@@ -77,7 +79,8 @@ class ConnectionPool:
 
     def acquire_connection(self, timeout: float) -> HTTPConnection:
         connection = self._take_idle_connection() or self._open_connection(timeout)
-        connection.sock.settimeout(timeout)
+        if connection.sock.gettimeout() != timeout:
+            connection.sock.settimeout(timeout)
         return connection
 
     def create_empty_copy(self) -> "ConnectionPool":
@@ -95,7 +98,7 @@ class ConnectionPool:
             while True:
                 connection, expiry_time = self._idle.pop()
                 # An idle connection is readable once its peer has closed it.
-                if time.monotonic() < expiry_time and not _wait_until_readable(connection, 0):
+                if time.monotonic() < expiry_time and not wait_until_readable(connection, 0):
                     return connection
                 connection.close()
         return None
@@ -182,10 +185,15 @@ class Transport:
         return transport
 
     def send_request(
-        self, method: str, path: str, body: bytes, timeout: float = ATTEMPT_TIMEOUT_S
+        self,
+        method: str,
+        path: str,
+        body: bytes,
+        timeout: float = ATTEMPT_TIMEOUT_S,
+        on_sent: SentListener | None = None,
     ) -> JsonObject:
         """Makes one attempt, and returns the reply or raises TillerError."""
-        return self._send_with_failover(self._pool_index, method, path, body, timeout)
+        return self._send_with_failover(self._pool_index, method, path, body, timeout, on_sent)
 
     def send_batch(
         self,
@@ -208,14 +216,11 @@ class Transport:
         count: int,
         timeout: float = ATTEMPT_TIMEOUT_S,
         broker_offset: int = 0,
-        on_delay: Callable[[], None] | None = None,
+        on_sent: SentListener | None = None,
     ) -> JsonObject:
-        """Does `send_batch`, and returns the whole reply.
-
-        It calls `on_delay` if no reply begins within DELAYED_REPLY_S.
-        """
+        """Does `send_batch`, and returns the whole reply."""
         index = (self._pool_index + broker_offset) % self.broker_count
-        reply = self._send_with_failover(index, "POST", path, body, timeout, on_delay)
+        reply = self._send_with_failover(index, "POST", path, body, timeout, on_sent)
         results = reply.setdefault("results", [])
         if len(results) != count:
             detail = f"the reply has {len(results)} results but the request had {count} operations"
@@ -238,14 +243,14 @@ class Transport:
         path: str,
         body: bytes,
         timeout: float,
-        on_delay: Callable[[], None] | None = None,
+        on_sent: SentListener | None = None,
     ) -> JsonObject:
         self._check_process()
         if len(body) > MAX_REQUEST_BYTES:
             detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
             raise NotSentError("TOO_LARGE", detail)
         try:
-            return self._send_to_broker(self._pools[index], method, path, body, timeout, on_delay)
+            return self._send_to_broker(self._pools[index], method, path, body, timeout, on_sent)
         except TillerError as error:
             self._fail_over(index, error)
             raise
@@ -269,7 +274,7 @@ class Transport:
         path: str,
         body: bytes,
         timeout: float,
-        on_delay: Callable[[], None] | None,
+        on_sent: SentListener | None,
     ) -> JsonObject:
         connection = pool.acquire_connection(timeout)
         # Another greenlet can fork while this one acquires the connection.
@@ -278,8 +283,8 @@ class Transport:
         try:
             with disconnect_at_fork(connection.sock), connection.sock.makefile("rb") as stream:
                 connection.send(encode_request(method, pool.path_prefix + path, headers, body))
-                if on_delay and not _wait_until_readable(connection, DELAYED_REPLY_S):
-                    on_delay()
+                if on_sent:
+                    on_sent(connection)
                 response = read_response(stream)
         except (OSError, HTTPException) as error:
             connection.close()
@@ -301,7 +306,7 @@ def _format_authority(host: str, port: int | None) -> str:
     return name if port is None else f"{name}:{port}"
 
 
-def _wait_until_readable(connection: HTTPConnection, timeout: float) -> bool:
+def wait_until_readable(connection: HTTPConnection, timeout: float) -> bool:
     if sys.platform == "win32":
         return bool(select.select([connection.sock], [], [], timeout)[0])
     poller = select.poll()

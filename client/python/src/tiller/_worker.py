@@ -17,14 +17,15 @@ from ._contention import (
     compute_safe_handler_count,
     is_interpreter_contended,
 )
+from ._errors import TillerError
 from ._event_loop import join_thread
 from ._messages import JsonObject, encode_json
 from ._next_receive import NO_DELIVERIES, NextReceive, Received
 from ._renewer import LeaseRenewer
 from ._retry import retry_request
-from ._run import Run, RunOptions, RunServices
+from ._run import CommitSender, Run, RunOptions, RunServices
 from ._threads import ThreadPool, start_thread
-from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
+from ._transport import ATTEMPT_TIMEOUT_S, REQUEST_TIMEOUT_S, SentListener, Transport, format_path
 
 # A close waits for the last receive, since interrupting it could lose the leases in its reply.
 RECEIVE_WAIT_MS = 1000
@@ -133,27 +134,39 @@ class Worker(Closeable):
 
     def _execute_only_run(self, run: Run) -> Received | None:
         """Calls the handlers on the receiver thread, which saves two thread switches."""
-        self._wait_until(lambda: True)
-        next_receive = None
-        if self._run_count <= 1:
-            body = self._create_receive_body(1) | {"queue": self._options.queue, "wait_ms": 0}
-            next_receive = NextReceive(
-                self._transport,
-                self._services.batcher,
-                body,
-                self._replace_receiver,
-                self._release_deliveries,
-            )
         self._count_started_run()
-        future = self._handle_run(run, next_receive)
-        if future and not future.done():
-            future.add_done_callback(partial(self._on_commit_attempted, run))
-        else:
-            # Retries and listeners may block.
-            self._pool.submit_task(partial(self._end_run, run))
-        if not next_receive:
+        self._call_handlers(run)
+        self._wait_until(lambda: True)
+        if self._is_stopped() or not run.is_handled() or self._count_free_slots() < 1:
+            self._start_commit(run, self._services.batcher.submit_commit)
             return NO_DELIVERIES
+        # A commit with outputs takes longer than a receive, so it is better left to overlap.
+        if run.has_outputs() or self._run_count > 2:
+            return self._receive_before_commit(run)
+        next_receive = NextReceive(
+            self._transport,
+            self._services.batcher,
+            self._create_receive_body(1) | {"queue": self._options.queue, "wait_ms": 0},
+            self._replace_receiver,
+            self._release_deliveries,
+        )
+        self._start_commit(run, next_receive.send_commit)
         return None if next_receive.is_receiver_replaced else next_receive.received
+
+    def _receive_before_commit(self, run: Run) -> Received:
+        """Starts the commit's threads only while this one waits, and so needs no GIL."""
+        uncommitted_runs = [run]
+
+        def start_commit(*_: object) -> None:
+            if uncommitted_runs:
+                self._start_commit(uncommitted_runs.pop(), self._services.batcher.submit_commit)
+
+        try:
+            return self._attempt_receive(1, ATTEMPT_TIMEOUT_S, start_commit)
+        except TillerError:
+            return NO_DELIVERIES  # The next receive retries or reports it.
+        finally:
+            start_commit()
 
     def _replace_receiver(self) -> bool:
         """Lets another thread receive while this one waits for a slow commit."""
@@ -169,8 +182,10 @@ class Worker(Closeable):
         # The leases in a reply could expire before this thread has read it.
         while self._is_renewal_delayed() and not self._stopping.is_set():
             self._wait_until(lambda: self._handling_count == 0, CONTENTION_POLL_S)
-        is_stopped = self._stopping.is_set() or self._transport.is_inherited()
-        return 0 if is_stopped else self._count_free_slots()
+        return 0 if self._is_stopped() else self._count_free_slots()
+
+    def _is_stopped(self) -> bool:
+        return self._stopping.is_set() or self._transport.is_inherited()
 
     def _is_renewal_delayed(self) -> bool:
         is_possible = compute_max_renewal_delay(self._handling_count) > self._lease_duration > 0
@@ -197,17 +212,17 @@ class Worker(Closeable):
         }
 
     def _receive_deliveries(self, slot_count: int) -> Received:
-        body = self._create_receive_body(slot_count)
-
-        def attempt_receive(timeout: float) -> Received:
-            request_time = time.monotonic()
-            reply = self._transport.send_request(
-                "POST", self._receive_path, encode_json(body), timeout
-            )
-            return Received(reply["deliveries"], request_time)
-
+        attempt = partial(self._attempt_receive, slot_count)
         deadline = time.monotonic() + REQUEST_TIMEOUT_S
-        return retry_request(attempt_receive, deadline, self._stopping, has_effect=False)
+        return retry_request(attempt, deadline, self._stopping, has_effect=False)
+
+    def _attempt_receive(
+        self, slot_count: int, timeout: float, on_sent: SentListener | None = None
+    ) -> Received:
+        body = encode_json(self._create_receive_body(slot_count))
+        request_time = time.monotonic()
+        reply = self._transport.send_request("POST", self._receive_path, body, timeout, on_sent)
+        return Received(reply["deliveries"], request_time)
 
     def _create_runs(self, received: Received) -> Iterator[Run]:
         # Each message without a key is a run of its own.
@@ -245,23 +260,32 @@ class Worker(Closeable):
 
     def _execute_run(self, run: Run) -> None:
         # A thread per pending commit would spend most of its time contending for the GIL.
-        if future := self._handle_run(run, None):
+        self._call_handlers(run)
+        if future := self._send_first_attempt(run, self._services.batcher.submit_commit):
             future.add_done_callback(partial(self._on_commit_attempted, run))
         else:
             self._end_run(run)
 
-    def _handle_run(self, run: Run, next_receive: NextReceive | None) -> Future[None] | None:
-        """Calls the handlers, and returns the first attempt of their commit if it has started."""
+    def _call_handlers(self, run: Run) -> None:
         cost = None
         try:
-            try:
-                cost = run.call_handlers(self._stopping)
-            finally:
-                self._events.put(partial(self._on_handlers_ended, cost))
-            # A commit with outputs takes longer than a receive, so it is better left to overlap.
-            if next_receive and not run.has_outputs() and not self._stopping.is_set():
-                return run.start_commit(next_receive.send_commit)
-            return run.start_commit(self._services.batcher.submit_commit)
+            cost = run.call_handlers(self._stopping)
+        except BaseException as error:
+            self._options.report_error(error, None)
+        finally:
+            self._events.put(partial(self._on_handlers_ended, cost))
+
+    def _start_commit(self, run: Run, sender: CommitSender) -> None:
+        """Ends `run` on another thread than the receiver, since retries and listeners may block."""
+        future = self._send_first_attempt(run, sender)
+        if future and not future.done():
+            future.add_done_callback(partial(self._on_commit_attempted, run))
+        else:
+            self._pool.submit_task(partial(self._end_run, run))
+
+    def _send_first_attempt(self, run: Run, sender: CommitSender) -> Future[None] | None:
+        try:
+            return run.start_commit(sender)
         except BaseException as error:
             self._options.report_error(error, None)
             return None

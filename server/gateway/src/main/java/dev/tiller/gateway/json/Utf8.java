@@ -1,7 +1,8 @@
 package dev.tiller.gateway.json;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.CharBuffer;
+import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,10 @@ public final class Utf8 {
 
   /** Returns the text, or null if {@code bytes} is not valid UTF-8. */
   public static @Nullable String decodeStrictly(byte[] bytes) {
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException exception) {
-      return null;
-    }
+    // The overload that throws would fill a stack trace for every binary body and state.
+    CharBuffer text = CharBuffer.allocate(bytes.length);
+    CoderResult result =
+        StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes), text, true);
+    return result.isError() ? null : text.flip().toString();
   }
 }
