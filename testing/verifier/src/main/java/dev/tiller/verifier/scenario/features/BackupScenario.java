@@ -42,15 +42,17 @@ public final class BackupScenario implements Scenario {
     Path backupDirectory = Files.createTempDirectory("tiller-backup-");
     try (LocalCluster cluster = context.startLargeHeapCluster(3);
         ClosedLoopLoad backlog = new ClosedLoopLoad(cluster)) {
+      int messageCount = context.applyScale(BACKLOG_MESSAGE_COUNT / 2);
+      backlog.saveBacklog(messageCount, BACKLOG_BODY_BYTES, ClosedLoopLoad.FEW_KEYS);
+      backlog.saveBacklog(messageCount, BACKLOG_BODY_BYTES, messageCount);
+      // Cold code would lower the peak, and the backlog's compactions would raise the baseline.
+      context.warmUp(cluster, report);
       double sendsPerSecond =
           PEAK_FRACTION
               * new PeakSearch(context, report, cluster)
                   .findPeak(new WorkloadBuilder("peak"))
                   .commitsPerS()
               / 2;
-      int messageCount = context.applyScale(BACKLOG_MESSAGE_COUNT / 2);
-      backlog.saveBacklog(messageCount, BACKLOG_BODY_BYTES, ClosedLoopLoad.FEW_KEYS);
-      backlog.saveBacklog(messageCount, BACKLOG_BODY_BYTES, messageCount);
       LoadResult baseline =
           report.expectVerified(
               context.runLoad(
