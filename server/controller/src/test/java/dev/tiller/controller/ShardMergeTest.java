@@ -91,6 +91,21 @@ class ShardMergeTest {
     assertThat(listShardIds()).isEqualTo(initialShardIds);
   }
 
+  @Test
+  void restartOfAllBrokersKeepsTheDelayForAnOutdatedClient() {
+    cluster.brokers.get(0).agent.getOutdatedClients().addConnection();
+    createAndDeleteWideQueues(1);
+    cluster.loop.advanceMs(TARGET_MS);
+
+    cluster.brokers.forEach(FakeBroker::killProcess);
+    cluster.brokers.forEach(FakeBroker::startProcess);
+    cluster.loop.advanceMs(3 * TARGET_MS);
+    assertThat(cluster.shards.values()).noneMatch(shard -> shard.isRetired);
+
+    cluster.loop.advanceMs(2 * TARGET_MS);
+    assertThat(listShardIds()).isEqualTo(initialShardIds);
+  }
+
   /**
    * Returns the predecessor of the retired shards, which loses its leader before it absorbs them.
    */

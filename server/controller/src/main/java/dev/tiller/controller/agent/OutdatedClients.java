@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  */
 public final class OutdatedClients {
   /** Longer than a client takes to connect again after a fault. */
-  private static final long RETENTION_MS = 10 * 60 * 1000;
+  public static final long RETENTION_MS = 10 * 60 * 1000;
 
   private final LongSupplier clockMs;
   private int connectionCount;

@@ -71,6 +71,7 @@ final class RequestDispatcher {
     RetirementDriver retirements =
         new RetirementDriver(store, shards, operations, barrier, loop, meters);
     retirements.resumeRetirements();
+    OutdatedClientTracker outdatedClients = new OutdatedClientTracker(store, observer, loop);
     ShardMerger merger =
         new ShardMerger(
             store,
@@ -78,7 +79,7 @@ final class RequestDispatcher {
             new MergeCandidates(
                 metadata, shards, operations::isBusy, settings.planner().shardsPerBroker()),
             retirements,
-            () -> cuts.isRunning() || observer.hasOutdatedClients(),
+            () -> outdatedClients.pollClients() || cuts.isRunning(),
             loop);
     merger.schedulePolls(settings.planner().mergeDelayMs());
     queues = new QueueCatalog(store, barrier, guard, merger::isReserved, loop, settings);
