@@ -449,8 +449,9 @@ class DeferredTransferTest extends PreparedCommitFixture {
         .containsOnly(0);
   }
 
-  @Test
-  void restoredPrepareWhoseFallbackWasSkippedKeepsItsOutput() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skippedFallbackSurvivesOneRestoreAndStopsTheShardAfterTwo(boolean restoredTwice) {
     cluster.catalog.putQueue(OTHER, "other");
     exhaustAllowance(BILLING);
     Commit.Builder commit = leaseInput("deferred", OUTPUT);
@@ -465,10 +466,15 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
     source.restoreRows(copy);
     destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
+    if (restoredTwice) {
+      cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+      source.restoreRows(copy);
+    }
     worker.commit(commit);
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
 
-    assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
+    assertThat(source.service.isRolledBack()).isEqualTo(restoredTwice);
+    assertThat(drainQueue(BILLING)).isEqualTo(restoredTwice ? List.of() : List.of(BODY));
   }
 
   @ParameterizedTest
@@ -487,6 +493,35 @@ class DeferredTransferTest extends PreparedCommitFixture {
     assertThat(retry.getFinalResponse().hasCommit()).isTrue();
     assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
     assertThat(drainQueue(OTHER)).containsExactlyInAnyOrder("held", "overtaking");
+  }
+
+  @Test
+  void restoredShardStopsIfALostLeaderHasOvertakenTheOutputForItsSecondQueue() {
+    restoreAfterSkippedFallback(true, createMessage(OTHER, "held", "held"), OUTPUT);
+
+    assertThat(source.service.isRolledBack()).isTrue();
+  }
+
+  @Test
+  void restoredShardStopsWithoutRepeatingAStoredPrepareWhoseQueueWasSkipped() {
+    cluster.catalog.putQueue(OTHER, "other");
+    Commit.Builder commit = leaseInput("stored", OUTPUT, OUTPUT);
+    List<Call> transfers = captureTransfers();
+    worker.commit(commit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    destination.setReachable(true);
+    deliverCall(transfers.get(0));
+    exhaustAllowance(BILLING);
+    worker.commit(leaseInput("deferred", OTHER_OUTPUT));
+    commitToOtherQueue("overtaking");
+
+    source.restoreRows(copy);
+    worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(source.service.isRolledBack()).isTrue();
+    assertThat(drainQueue(OTHER)).containsExactly("overtaking");
+    assertThat(drainQueue(BILLING)).containsExactly(BODY, BODY);
   }
 
   /**

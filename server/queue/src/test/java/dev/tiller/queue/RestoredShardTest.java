@@ -504,6 +504,38 @@ class RestoredShardTest extends PreparedCommitFixture {
     assertStopped(source, "stored the outbox position");
   }
 
+  @Test
+  void recordThatOnlyTheSecondRestoredCopyHasStopsTheShard() {
+    commitOutputs("stored", 1);
+    Map<RowKey, ByteString> earlierCopy = Map.copyOf(source.rows);
+    destination.setReachable(false);
+    worker.addCredit(1);
+    worker.commit(leaseMessage("k", createMessage(BILLING, "b", "unstored")));
+    saveCopy(source);
+    source.restoreRows(earlierCopy);
+    worker.reconnect();
+    restoreDestination();
+    commitOutputs("lost", 3);
+    assertThat(drainOutputs()).containsExactly("stored0", "lost0", "lost1", "lost2");
+
+    restoreCopy(source);
+
+    assertStopped(source, "stored the outbox position");
+    assertThat(source.countRows(Tables.OUTBOX)).isEqualTo(1);
+  }
+
+  @Test
+  void newOutputThatEqualsALostOneIsNoDuplicate() {
+    saveCopy(source);
+    commitOutputs("output", 1);
+    restoreCopy(source);
+
+    RecordingCall commit = worker.commit(leaseMessage("k", createMessage(BILLING, "b", "output0")));
+
+    assertStopped(source, "stored the outbox position");
+    assertThat(commit.getResponses()).noneMatch(RestoredShardTest::isSuccess);
+  }
+
   private static boolean isSuccess(Message response) {
     return !((Response) response).hasFailure();
   }
