@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated connection. */
@@ -64,6 +65,25 @@ final class Endpoint implements Connection {
 
     SentFrame frame = SentFrame.copyParts(nextFrameKind, parts);
     nextFrameKind = frame.getNextKind();
+    ToIntFunction<RequestBody> delayFunction = network.getRequestDelayFunction();
+    if (delayFunction == null || !frame.readRequests().readHeader()) {
+      sendFrame(frame);
+      return;
+    }
+    for (SentFrame.DelayedPart part : frame.splitByDelay(delayFunction)) {
+      if (part.delayMs() == 0) {
+        sendFrame(part.frame());
+      } else {
+        scheduler.addCount("fault.delayed-request", 1);
+        scheduler.scheduleAfterMs(part.delayMs(), () -> sendFrame(part.frame()));
+      }
+    }
+  }
+
+  private void sendFrame(SentFrame frame) {
+    if (closed) {
+      return;
+    }
     if (network.isDecodingRequests()) {
       reportTransfers(frame);
     }

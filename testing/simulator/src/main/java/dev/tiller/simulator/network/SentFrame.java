@@ -17,6 +17,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.transport.buffer.BufferWriter;
 
 /** A copy on the heap of a frame in transit, with the format that its connection implies. */
 record SentFrame(Kind kind, ByteString bytes) {
@@ -26,6 +32,9 @@ record SentFrame(Kind kind, ByteString bytes) {
     RESPONSES,
     REPLICATION
   }
+
+  /** Requests that are sent {@code delayMs} late. */
+  record DelayedPart(int delayMs, SentFrame frame) {}
 
   static SentFrame copyParts(Kind kind, List<SharedBuffer> parts) {
     return new SentFrame(
@@ -51,6 +60,27 @@ record SentFrame(Kind kind, ByteString bytes) {
   RequestReader readRequests() {
     return new RequestReader(
         kind == Kind.REQUESTS ? SharedBuffer.copyOf(bytes) : SharedBuffer.EMPTY);
+  }
+
+  /** Groups the frame's requests by the result of {@code delayFunction}, in their order. */
+  List<DelayedPart> splitByDelay(ToIntFunction<RequestBody> delayFunction) {
+    Map<Integer, BufferWriter> writersByDelayMs = new TreeMap<>();
+    for (RequestReader reader = readRequests(); reader.readHeader(); ) {
+      FrameItems.writeRequest(
+          writersByDelayMs.computeIfAbsent(
+              delayFunction.applyAsInt(reader.decodeBody()), unused -> new BufferWriter()),
+          reader.getRequestId(),
+          reader.getShardId(),
+          reader.getEncodedBody(),
+          reader.getFrameIntervalMs());
+    }
+    List<DelayedPart> parts = new ArrayList<>();
+    writersByDelayMs.forEach(
+        (delayMs, writer) -> {
+          parts.add(new DelayedPart(delayMs, copyParts(kind, List.of(writer.getWritten()))));
+          writer.discard();
+        });
+    return parts;
   }
 
   /** Returns the IDs and the decoded bodies of the frame's requests or responses, in order. */

@@ -68,6 +68,7 @@ public final class SimulatedNetwork implements Network {
   private @Nullable Consumer<PeerFrame> replicationListener;
   private Predicate<RequestBody> shouldHoldRequest = request -> false;
   private long requestHoldEndMs;
+  private @Nullable ToIntFunction<RequestBody> requestDelayFunction;
   private int connectDelayMs;
   private double frameFaultProbability;
   private boolean decodingRequests = true;
@@ -133,6 +134,18 @@ public final class SimulatedNetwork implements Network {
   public void holdRequests(Predicate<RequestBody> shouldHold, int durationMs) {
     shouldHoldRequest = shouldHold;
     requestHoldEndMs = scheduler.getNowMs() + durationMs;
+  }
+
+  /**
+   * Delays single requests by the result of {@code delayFunction} in ms, as if their sender had
+   * been late. Later requests on the same connection overtake them.
+   */
+  public void setRequestDelayFunction(ToIntFunction<RequestBody> delayFunction) {
+    requestDelayFunction = delayFunction;
+  }
+
+  @Nullable ToIntFunction<RequestBody> getRequestDelayFunction() {
+    return requestDelayFunction;
   }
 
   /** Delays the handshake of every further connection. */

@@ -6,6 +6,8 @@ import dev.tiller.client.Message;
 import dev.tiller.client.ProducerSession;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.workload.LedgerPipeline.Effect;
@@ -24,6 +26,7 @@ import java.util.stream.LongStream;
 final class BackupActor {
   private static final int MAX_SEND_GAP_MS = 30;
   private static final int MAX_BACKUP_GAP_MS = 500;
+  private static final int CUT_DELAY_MS = 200;
   private static final int MAX_RESTORE_COUNT = 2;
 
   /** A complete backup, and what had been answered when it was requested. */
@@ -56,6 +59,9 @@ final class BackupActor {
         queue -> cluster.awaitResult(cluster.getAdmin().createQueue(queue, options)));
     long epoch = openProducer(cluster).epoch();
     LedgerPipeline.startWorker(client, effect -> {}, committedEffects::add);
+    if (scheduler.drawChance(0.7)) {
+      cluster.getNetwork().setRequestDelayFunction(this::drawCutDelayMs);
+    }
     traffic.repeatStep("send-ledger", MAX_SEND_GAP_MS, () -> sendMessages(epoch));
     traffic.repeatStep(
         "backup",
@@ -77,6 +83,12 @@ final class BackupActor {
     for (int count = Math.min(MAX_RESTORE_COUNT, backups.size()); count > 0; count--) {
       verifyBackup(backups.remove(scheduler.getRandom().nextInt(backups.size())));
     }
+  }
+
+  /** Without delays, all shards cut within a round trip, and few transfers cross the cut. */
+  private int drawCutDelayMs(RequestBody body) {
+    boolean isCut = ProtobufRequest.unwrapRequest(body).getLogCatalogVersion().getCutNumber() != 0;
+    return isCut && scheduler.drawChance(0.6) ? CUT_DELAY_MS : 0;
   }
 
   private CompletableFuture<?> sendMessages(long epoch) {

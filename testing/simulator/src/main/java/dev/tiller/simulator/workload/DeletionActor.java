@@ -21,13 +21,22 @@ import java.util.stream.Stream;
  * it waits for a read, together with the rest of its burst. {@link LogMonitor} checks the entries.
  */
 final class DeletionActor {
-  static final String SOURCE_QUEUE = "deleted-source";
+  /** A move waits for a read of its target only if both queues are on one shard. */
+  static final List<String> SOURCE_QUEUES =
+      List.of("deleted-source0", "deleted-source1", "deleted-source2", "deleted-source3");
 
   private static final String QUEUE = "deleted";
+
+  /** Gets no burst, so a shard must read its row before it stores the first message. */
+  private static final String UNLOADED_QUEUE = "deleted-unloaded";
+
   private static final int PRODUCER_COUNT = 16;
   private static final int BODY_BYTES = 600;
-  private static final int MAX_STEP_GAP_MS = 1500;
-  private static final int READ_DELAY_MS = 150;
+  private static final int MAX_STEP_GAP_MS = 500;
+  private static final int READ_DELAY_MS = 40;
+
+  /** Outlasts most deletions. */
+  private static final int READ_STALL_MS = 300;
 
   /** Bounds the messages that collect in the system's dead-letter queue. */
   private static final int ACTIVE_MS = 8000;
@@ -56,7 +65,7 @@ final class DeletionActor {
 
   void startSteps() {
     repeatUntilStopped("recreate-deleted", MAX_STEP_GAP_MS, this::recreateQueue);
-    repeatUntilStopped("send-deleted", 2 * MAX_STEP_GAP_MS, this::sendBurst);
+    repeatUntilStopped("send-deleted", 6 * MAX_STEP_GAP_MS, this::sendBurst);
   }
 
   private void repeatUntilStopped(String name, int maxGapMs, Supplier<CompletableFuture<?>> step) {
@@ -71,28 +80,46 @@ final class DeletionActor {
   }
 
   private CompletableFuture<?> recreateQueue() {
+    String target = scheduler.drawChance(0.3) ? QUEUE : UNLOADED_QUEUE;
     return admin
-        .putQueue(QUEUE, RemovalActor.OPTIONS)
+        .putQueue(target, RemovalActor.OPTIONS)
         .thenCompose(
             queue ->
-                sourceProducer
-                    .send(createMessage(SOURCE_QUEUE, 1))
-                    .thenCompose(receipt -> startSlowMove())
-                    .thenCompose(started -> admin.deleteQueue(QUEUE, queue.id()))
+                sendToSources()
+                    .thenCompose(sent -> startSlowMoves(target))
+                    .thenCompose(started -> admin.deleteQueue(target, queue.id()))
                     .thenRun(() -> monitor.recordDeletion(queue.id())))
         .thenCompose(deleted -> admin.putQueue(QUEUE, RemovalActor.OPTIONS));
   }
 
   /** A fault at a random time rarely holds up a read of a move until a deletion has ended. */
-  private CompletableFuture<Void> startSlowMove() {
+  private CompletableFuture<Void> startSlowMoves(String target) {
     List<SimulatedBroker> brokers = cluster.listBrokers();
-    int deletionDelayMs = scheduler.getRandom().nextInt(6 * READ_DELAY_MS);
+    boolean redrives = scheduler.drawChance(0.6);
+    // A redrive reads its target after four to six other reads.
+    int deletionDelayMs =
+        scheduler.getRandom().nextInt(4 * READ_DELAY_MS) + (redrives ? 4 * READ_DELAY_MS : 0);
     brokers.forEach(broker -> broker.setReadDelayMs(READ_DELAY_MS));
-    traffic.countOutcome(
-        "move-to-deleted", scheduler.drawChance(0.5) ? emitOutput() : redriveMessages());
+    for (String source : SOURCE_QUEUES) {
+      traffic.countOutcome(
+          "move-to-deleted",
+          redrives ? redriveMessages(source, target) : emitOutput(source, target));
+    }
     return CompletableFuture.runAsync(
-        () -> brokers.forEach(broker -> broker.setReadDelayMs(0)),
+        () -> {
+          for (SimulatedBroker broker : brokers) {
+            broker.setReadDelayMs(0);
+            broker.stallReads(READ_STALL_MS);
+          }
+        },
         task -> scheduler.scheduleAfterMs(deletionDelayMs, task));
+  }
+
+  private CompletableFuture<?> sendToSources() {
+    return CompletableFuture.allOf(
+        SOURCE_QUEUES.stream()
+            .map(source -> sourceProducer.send(createMessage(source, 1)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<?> sendBurst() {
@@ -102,9 +129,9 @@ final class DeletionActor {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> emitOutput() {
+  private CompletableFuture<Void> emitOutput(String source, String target) {
     return client
-        .receive(SOURCE_QUEUE, ReceiveOptions.DEFAULT)
+        .receive(source, ReceiveOptions.DEFAULT)
         .thenCompose(
             deliveries ->
                 CompletableFuture.allOf(
@@ -114,13 +141,13 @@ final class DeletionActor {
                                 client.commit(
                                     delivery.lease(),
                                     StateChange.KEEP,
-                                    List.of(createMessage(QUEUE, 1))))
+                                    List.of(createMessage(target, 1))))
                         .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private CompletableFuture<Void> redriveMessages() {
+  private CompletableFuture<Void> redriveMessages(String source, String target) {
     return CompletableFuture.allOf(
-        admin.getMessageAdmin().redriveMessages(SOURCE_QUEUE, QUEUE, keyCount, count -> {}));
+        admin.getMessageAdmin().redriveMessages(source, target, keyCount, count -> {}));
   }
 
   private Message createMessage(String queue, int bodyBytes) {

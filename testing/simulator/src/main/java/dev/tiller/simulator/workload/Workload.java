@@ -73,8 +73,9 @@ public final class Workload {
       new PurgeActor(traffic, purgeClient).startSteps();
     }
     if (scheduler.drawChance(0.3)) {
-      cluster.awaitResult(
-          cluster.getAdmin().createQueue(DeletionActor.SOURCE_QUEUE, RemovalActor.OPTIONS));
+      for (String queue : DeletionActor.SOURCE_QUEUES) {
+        cluster.awaitResult(cluster.getAdmin().createQueue(queue, RemovalActor.OPTIONS));
+      }
       new DeletionActor(cluster, traffic, monitor, createOperatorClient()).startSteps();
     }
     startSometimes(() -> new IdempotentActor(traffic, List.of(client, createOperatorClient())));
