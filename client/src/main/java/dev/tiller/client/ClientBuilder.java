@@ -3,7 +3,7 @@ package dev.tiller.client;
 import dev.tiller.client.internal.Arguments;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.netty.TlsContexts;

@@ -10,10 +10,10 @@ import static dev.tiller.protocol.wire.Request.BodyCase.READ_STATE;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.client.proxy.DestinationSet;
-import dev.tiller.client.proxy.ResponseBudget;
+import dev.tiller.client.proxy.spi.DestinationSet;
+import dev.tiller.client.proxy.spi.ResponseBudget;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;

@@ -2,7 +2,7 @@ package dev.tiller.client;
 
 import static dev.tiller.client.ScriptedCluster.QUEUE_A;
 import static dev.tiller.client.ScriptedCluster.QUEUE_C;
-import static dev.tiller.client.proxy.ResponseBudget.UNRESERVED_WAIT_MS;
+import static dev.tiller.client.proxy.spi.ResponseBudget.UNRESERVED_WAIT_MS;
 import static dev.tiller.protocol.packed.RequestType.COMMIT;
 import static dev.tiller.protocol.wire.Request.BodyCase.LOOKUP_QUEUE;
 import static dev.tiller.protocol.wire.Request.BodyCase.RENEW;

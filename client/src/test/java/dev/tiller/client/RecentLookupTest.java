@@ -4,7 +4,7 @@ import static dev.tiller.client.internal.QueueDirectory.MAX_RECENT_AGE_MS;
 import static dev.tiller.protocol.wire.Request.BodyCase.LOOKUP_QUEUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.client.proxy.ProtocolCalls;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;

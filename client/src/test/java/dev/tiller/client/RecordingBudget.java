@@ -2,8 +2,8 @@ package dev.tiller.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.client.proxy.DestinationSet;
-import dev.tiller.client.proxy.ResponseBudget;
+import dev.tiller.client.proxy.spi.DestinationSet;
+import dev.tiller.client.proxy.spi.ResponseBudget;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
-import dev.tiller.client.proxy.ResponseBudget;
-import dev.tiller.client.proxy.StaleTicketException;
+import dev.tiller.client.proxy.spi.ResponseBudget;
+import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.ProtobufRequest;

@@ -2,9 +2,6 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.Interceptor;
 import dev.tiller.client.TillerException;
-import dev.tiller.client.internal.producer.SendWindow;
-import dev.tiller.client.internal.subscription.BacklogHistory;
-import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.routing.ClusterPin;
@@ -42,13 +39,14 @@ public final class ClientContext {
   private final Map<Integer, SendWindow> sendWindowsByShard = new HashMap<>();
   private final BacklogHistory backlogHistory = new BacklogHistory();
   private final ResourceRegistry resources = new ResourceRegistry();
-  private final HandlerIsolation handlerIsolation;
   private final BatchedTimers renewalTimers;
   private final StampedLock stopLock = new StampedLock();
   private boolean stopped;
   private long lastWorkerId;
 
-  ClientContext(ClientEnvironment environment, ClientSettings settings, Interceptor interceptor) {
+  /** Creates the connection pool and the caches, which are empty. */
+  public ClientContext(
+      ClientEnvironment environment, ClientSettings settings, Interceptor interceptor) {
     this.environment = environment;
     this.settings = settings;
     this.interceptor = interceptor;
@@ -62,7 +60,6 @@ public final class ClientContext {
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     featureLevels = new FeatureLevelCache(router);
     renewalTimers = new BatchedTimers(environment.loop());
-    handlerIsolation = new HandlerIsolation(environment.loop());
   }
 
   public EventLoop getLoop() {
@@ -149,10 +146,6 @@ public final class ClientContext {
         unused -> new SendWindow(getLoop(), settings.router(), getTuning().maxSendWindowBytes()));
   }
 
-  public HandlerIsolation getHandlerIsolation() {
-    return handlerIsolation;
-  }
-
   public ResourceRegistry getResources() {
     return resources;
   }
@@ -161,7 +154,8 @@ public final class ClientContext {
     return waits;
   }
 
-  WaitLog startWaitSampling() {
+  /** Starts to record where work waits, and returns the log. */
+  public WaitLog startWaitSampling() {
     tryExecute(() -> waits.startSampling(Wait.Stage.CLIENT_LOOP));
     return waitLog;
   }
@@ -191,7 +185,7 @@ public final class ClientContext {
   }
 
   /** Returns a context with connections and caches of its own, on these threads. */
-  ClientContext createSibling() {
+  public ClientContext createSibling() {
     return new ClientContext(
         new ClientEnvironment(
             environment.loop(),
@@ -207,7 +201,7 @@ public final class ClientContext {
   }
 
   /** Refuses further tasks, and releases the threads after the tasks that were accepted. */
-  void stopThreads() {
+  public void stopThreads() {
     long stamp = stopLock.writeLock();
     stopped = true;
     stopLock.unlockWrite(stamp);

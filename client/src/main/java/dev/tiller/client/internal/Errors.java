@@ -2,8 +2,8 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
-import dev.tiller.client.proxy.DateConflictException;
-import dev.tiller.client.proxy.IdleSessionException;
+import dev.tiller.client.proxy.spi.DateConflictException;
+import dev.tiller.client.proxy.spi.IdleSessionException;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;

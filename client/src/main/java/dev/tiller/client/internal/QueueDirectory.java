@@ -216,7 +216,7 @@ public final class QueueDirectory {
   }
 
   /** Keeps only the latest few IDs from now on. Callable on any thread. */
-  void disableCache() {
+  public void disableCache() {
     cacheEnabled = false;
   }
 

@@ -44,13 +44,13 @@ public final class ResourceRegistry {
   }
 
   /** Starts to close every resource, and runs {@code listener} once all have ended. */
-  void closeAll(Runnable listener) {
+  public void closeAll(Runnable listener) {
     emptyListener = listener;
     notifyIfEmpty();
     List.copyOf(resources).forEach(Resource::startClosing);
   }
 
-  void abortAll() {
+  public void abortAll() {
     aborted = true;
     List.copyOf(resources).forEach(Resource::abortWork);
   }

@@ -1,7 +1,7 @@
 package dev.tiller.client.internal;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.client.proxy.ResponseBudget;
+import dev.tiller.client.proxy.spi.ResponseBudget;
 import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.wire.Response;

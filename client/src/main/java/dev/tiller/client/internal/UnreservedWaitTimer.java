@@ -1,6 +1,6 @@
 package dev.tiller.client.internal;
 
-import dev.tiller.client.proxy.ResponseBudget;
+import dev.tiller.client.proxy.spi.ResponseBudget;
 import dev.tiller.transport.EventLoop;
 import java.util.function.LongSupplier;
 

@@ -25,7 +25,7 @@ public final class Limits {
   /** Above {@link #MAX_REQUEST_BYTES}, so that most oversized requests keep their connection. */
   public static final int MAX_REQUEST_FRAME_BYTES = 32 << 20;
 
-  /** The {@link DeliverySize} at which a receive takes no more messages. */
+  /** The {@code DeliverySize} at which a receive takes no more messages. */
   public static final int MAX_RECEIVE_BYTES = 4 << 20;
 
   /** Queue, producer, timer and token names. */

@@ -9,6 +9,7 @@ import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.packed.ViewValidation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -51,9 +52,9 @@ class ValidationTest {
         createCommit(Limits.MAX_STATE_BYTES, Limits.MAX_OUTPUTS_PER_COMMIT + 1);
     CommitView extraState = createCommit(Limits.MAX_STATE_BYTES + 1, Limits.MAX_OUTPUTS_PER_COMMIT);
 
-    assertThat(Validation.checkCommit(commit)).isNull();
-    assertThat(Validation.checkCommit(extraOutput).getDetail()).contains("output count");
-    assertThat(Validation.checkCommit(extraState).getDetail()).contains("state size");
+    assertThat(ViewValidation.checkCommit(commit)).isNull();
+    assertThat(ViewValidation.checkCommit(extraOutput).getDetail()).contains("output count");
+    assertThat(ViewValidation.checkCommit(extraState).getDetail()).contains("state size");
   }
 
   @ParameterizedTest
@@ -76,7 +77,7 @@ class ValidationTest {
   }
 
   private static Failure checkSend(OutgoingMessage.Builder message) {
-    return Validation.checkSend(
+    return ViewValidation.checkSend(
         new SendView(
             List.of(MessageView.copyOf(message.build())), SessionId.getDefaultInstance(), 1, 1, 0));
   }

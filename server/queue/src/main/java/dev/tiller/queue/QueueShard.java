@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.tiller.protocol.Failures;
-import dev.tiller.protocol.IdempotentSends;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request.BodyCase;

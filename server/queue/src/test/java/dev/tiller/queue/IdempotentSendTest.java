@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.FeatureLevel;
-import dev.tiller.protocol.IdempotentSends;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;

@@ -2,7 +2,7 @@ package dev.tiller.sqs;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.client.proxy.IdempotentMessage;
+import dev.tiller.client.proxy.spi.IdempotentMessage;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.SqsSettings;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
-import dev.tiller.client.proxy.DateConflictException;
+import dev.tiller.client.proxy.spi.DateConflictException;
 import dev.tiller.gateway.http.Problem;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -18,7 +18,7 @@ import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.StagedMessage;
-import dev.tiller.client.proxy.PurgeListener;
+import dev.tiller.client.proxy.spi.PurgeListener;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DescribeKey;

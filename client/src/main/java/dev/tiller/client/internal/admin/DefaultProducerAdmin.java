@@ -6,7 +6,7 @@ import dev.tiller.client.admin.ProducerInfo;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.producer.ProducerIds;
+import dev.tiller.client.internal.ProducerIds;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DeleteProducer;
 import dev.tiller.protocol.wire.DescribeProducer;

@@ -5,7 +5,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.proxy.PurgeListener;
+import dev.tiller.client.proxy.spi.PurgeListener;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AdminCursor;

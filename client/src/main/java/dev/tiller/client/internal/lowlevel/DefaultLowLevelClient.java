@@ -15,10 +15,10 @@ import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.FeatureLevelCache;
+import dev.tiller.client.internal.ProducerIds;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.lease.StagedTimer;
-import dev.tiller.client.internal.producer.ProducerIds;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
@@ -27,6 +27,7 @@ import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.packed.ViewValidation;
 import dev.tiller.protocol.wire.CloseSession;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Nack;
@@ -387,7 +388,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   private static void submitSend(
       ClientCall<List<SendReceipt>> operation, String producerId, SendView send) {
-    Failure refusal = Validation.checkSend(send);
+    Failure refusal = ViewValidation.checkSend(send);
     if (refusal != null) {
       operation.fail(Errors.toException(refusal));
       return;
@@ -422,7 +423,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   private static void submitCommit(
       ClientCall<CommitReceipt> operation, RunSequencer.Sender sender, CommitView commit) {
-    Failure refusal = Validation.checkCommit(commit);
+    Failure refusal = ViewValidation.checkCommit(commit);
     if (refusal != null) {
       operation.fail(Errors.toException(refusal));
       return;

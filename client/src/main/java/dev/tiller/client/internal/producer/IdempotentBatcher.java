@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.producer;
 
 import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.SendWindow;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.WorkCost;

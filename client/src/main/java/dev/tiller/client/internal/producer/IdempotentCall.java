@@ -11,7 +11,7 @@ import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.lease.GrantedMessage;
 import dev.tiller.client.internal.lowlevel.DestinationAdmission;
 import dev.tiller.protocol.Failures;
-import dev.tiller.protocol.IdempotentSends;
+import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.RetryingRequest;

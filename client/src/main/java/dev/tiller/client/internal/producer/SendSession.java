@@ -4,6 +4,8 @@ import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.ProducerIds;
+import dev.tiller.client.internal.SendWindow;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;

@@ -33,6 +33,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   /** Keeps the worker from leasing and returning a message in a loop while its executor refuses. */
   private static final int REJECTION_DELAY_MS = 100;
 
+  private final HandlerIsolation isolation;
   private final WorkerSettings settings;
   private final WorkerListeners listeners;
   private final SubscriptionSet subscriptions;
@@ -58,8 +59,9 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   private boolean paused;
   private boolean closing;
 
-  DefaultWorker(ClientContext context, WorkerSettings settings) {
+  DefaultWorker(ClientContext context, HandlerIsolation isolation, WorkerSettings settings) {
     super(context);
+    this.isolation = isolation;
     this.settings = settings;
     executorDelay = new ExecutorDelay(context.getLoop());
     listeners =
@@ -80,6 +82,10 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
             context.getLoop(), settings.concurrency(), commitWindow, subscriptions::addCapacity);
     runLengthEstimator =
         new RunLengthEstimator(context.getTuning().targetRunMs(), settings.maxRunLength());
+  }
+
+  HandlerIsolation getIsolation() {
+    return isolation;
   }
 
   WorkerSettings getSettings() {
@@ -218,7 +224,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   /** Forgets a run whose commits and nack have their results. */
   void onRunEnded(LeasedRun run) {
     runs.remove(run);
-    context.getHandlerIsolation().onRunEnded(run);
+    isolation.onRunEnded(run);
     pendingCommitCount--;
     // While commits are pending or large, slots return gradually, so that few outputs wait in
     // memory.

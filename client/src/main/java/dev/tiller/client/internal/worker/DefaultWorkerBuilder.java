@@ -31,6 +31,7 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
 
   private final ClientContext context;
+  private final HandlerIsolation isolation;
   private final List<String> queues;
   private int concurrency = 1;
   private int leaseMs;
@@ -42,7 +43,9 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
   private FailureListener failureListener = DefaultWorkerBuilder::logError;
 
   /** Creates a builder with the default settings. */
-  public DefaultWorkerBuilder(ClientContext context, Collection<String> queues) {
+  public DefaultWorkerBuilder(
+      ClientContext context, HandlerIsolation isolation, Collection<String> queues) {
+    this.isolation = isolation;
     this.context = context;
     this.queues = queues.stream().distinct().toList();
     Arguments.checkRange("queue count", this.queues.size(), 1, Limits.MAX_QUEUES_PER_SUBSCRIPTION);
@@ -127,6 +130,7 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
     DefaultWorker worker =
         new DefaultWorker(
             context,
+            isolation,
             new WorkerSettings(
                 queues,
                 concurrency,

@@ -91,22 +91,22 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
   /** Starts the handlers as soon as {@link HandlerIsolation} allows. */
   void requestStart() {
     if (isIsolated()) {
-      context.getHandlerIsolation().addRun(this);
+      worker.getIsolation().addRun(this);
       return;
     }
     // The grant may have waited in the socket, as during a pause of this process.
     long minGrantMs = Math.max(worker.getStartMs(), origin.getAnsweredRequestMs());
     if (context.getMonotonicMs() - minGrantMs < grant.leaseMs() / 2) {
       trackLease(minGrantMs, grant.leaseMs());
-      context.getHandlerIsolation().addRun(this);
+      worker.getIsolation().addRun(this);
     } else {
-      confirmLease(() -> context.getHandlerIsolation().addRun(this));
+      confirmLease(() -> worker.getIsolation().addRun(this));
     }
   }
 
   /** Tells the shard that the isolated attempt counts from now, and then starts it. */
   void confirmIsolation() {
-    confirmLease(() -> context.getHandlerIsolation().startRun(this));
+    confirmLease(() -> worker.getIsolation().startRun(this));
   }
 
   private void confirmLease(Runnable onConfirmed) {
@@ -145,7 +145,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
   /** Lets a running handler finish, and starts no other. */
   void stopHandlers() {
     if (!handlersStarted && !handlersStopped) {
-      context.getHandlerIsolation().removeWaitingRun(this);
+      worker.getIsolation().removeWaitingRun(this);
       worker.enqueueEnded(this);
     }
     handlersStopped = true;
@@ -155,7 +155,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
   void onExecutionEnded() {
     executionEnded = true;
     if (handlersStarted) {
-      context.getHandlerIsolation().onHandlersEnded();
+      worker.getIsolation().onHandlersEnded();
     }
     if (overrunTimer != null) {
       overrunTimer.cancel();
@@ -182,7 +182,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     stopRenewing();
     committer.abortCommits();
     advanceRun();
-    context.getHandlerIsolation().onRunEnded(this);
+    worker.getIsolation().onRunEnded(this);
   }
 
   private void trackLease(long minStartMs, int remainingMs) {

@@ -1,9 +1,9 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.Failures;
-import dev.tiller.protocol.FrameBatcher;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.packed.EncodedRequest;
+import dev.tiller.protocol.packed.FrameBatcher;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.protocol.FrameBatcher;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.Responses;
+import dev.tiller.protocol.packed.FrameBatcher;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.protocol.wire.CommitResult;

@@ -4,7 +4,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 
 import dev.tiller.client.Message;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.client.proxy.IdempotentMessage;
+import dev.tiller.client.proxy.spi.IdempotentMessage;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonInput;

@@ -12,7 +12,7 @@ import dev.tiller.client.admin.Page;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.client.proxy.PurgeListener;
+import dev.tiller.client.proxy.spi.PurgeListener;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ExtendedProblemException;

@@ -7,7 +7,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.client.proxy.StaleTicketException;
+import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.gateway.json.BatchInputStream;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.StrictTextInputStream;

@@ -1,6 +1,6 @@
 package dev.tiller.gateway.http;
 
-import dev.tiller.client.proxy.DestinationSet;
+import dev.tiller.client.proxy.spi.DestinationSet;
 import dev.tiller.transport.MemoryPool;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tiller.gateway.http;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
-import dev.tiller.client.proxy.IdleSessionException;
+import dev.tiller.client.proxy.spi.IdleSessionException;
 import dev.tiller.gateway.json.JsonOutput;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;

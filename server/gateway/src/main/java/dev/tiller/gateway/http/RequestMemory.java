@@ -2,8 +2,8 @@ package dev.tiller.gateway.http;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
-import dev.tiller.client.proxy.DestinationSet;
-import dev.tiller.client.proxy.ResponseBudget;
+import dev.tiller.client.proxy.spi.DestinationSet;
+import dev.tiller.client.proxy.spi.ResponseBudget;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.MemoryPool;
 import org.jspecify.annotations.Nullable;

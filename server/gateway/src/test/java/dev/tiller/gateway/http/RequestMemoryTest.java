@@ -2,7 +2,7 @@ package dev.tiller.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.client.proxy.DestinationSet;
+import dev.tiller.client.proxy.spi.DestinationSet;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.MemoryPool;
 import java.util.ArrayList;

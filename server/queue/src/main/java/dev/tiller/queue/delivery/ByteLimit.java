@@ -1,6 +1,6 @@
 package dev.tiller.queue.delivery;
 
-import dev.tiller.protocol.DeliverySize;
+import dev.tiller.protocol.packed.DeliverySize;
 import dev.tiller.queue.ordering.KeyEntry;
 
 /** What is left of a subscription's {@code max_bytes}. */

@@ -1,7 +1,7 @@
 package dev.tiller.queue.idempotency;
 
-import dev.tiller.protocol.IdempotentSends;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.rows.IdempotencyQueueRow;
 import dev.tiller.queue.rows.IdempotencyRecordRow;

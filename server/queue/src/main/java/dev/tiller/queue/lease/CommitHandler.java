@@ -7,6 +7,7 @@ import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.ViewValidation;
 import dev.tiller.protocol.wire.CommitResult;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -137,7 +138,7 @@ public final class CommitHandler {
       int maxCount = tokenCount - commit.firstIndex();
       failure = Validation.checkRange("message_count", commit.messageCount(), 1, maxCount);
     }
-    return failure != null ? failure : Validation.checkCommit(commit);
+    return failure != null ? failure : ViewValidation.checkCommit(commit);
   }
 
   private void executeCommit(Call call, KeyEntry entry, @Nullable Expansion expansion) {

@@ -3,9 +3,9 @@ package dev.tiller.queue.producer;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.packed.ViewValidation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
@@ -132,7 +132,7 @@ public final class SendHandler {
   private @Nullable Failure checkRequest(Call call, SendView send) {
     Failure failure = runtime.checkRouteKey(send.session().getRouteKey());
     if (failure == null) {
-      failure = Validation.checkSend(send);
+      failure = ViewValidation.checkSend(send);
     }
     for (int index = 0; failure == null && index < send.messages().size(); index++) {
       int queueId = getQueueId(send, index);

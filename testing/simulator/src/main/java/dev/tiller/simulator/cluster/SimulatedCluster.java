@@ -11,7 +11,7 @@ import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.simulator.network.SimulatedNetwork;
 import dev.tiller.simulator.runtime.Scheduler;

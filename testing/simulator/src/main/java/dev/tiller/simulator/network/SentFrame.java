@@ -3,7 +3,9 @@ package dev.tiller.simulator.network;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.protocol.packed.ResponseReader;
 import dev.tiller.protocol.packed.SubscriptionStatus;
@@ -11,6 +13,7 @@ import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.replication.peer.PeerFrame;
+import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.Frames;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.UncheckedIOException;
@@ -20,9 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import dev.tiller.protocol.packed.FrameItems;
-import dev.tiller.protocol.packed.RequestBody;
-import dev.tiller.transport.buffer.BufferWriter;
 
 /** A copy on the heap of a frame in transit, with the format that its connection implies. */
 record SentFrame(Kind kind, ByteString bytes) {

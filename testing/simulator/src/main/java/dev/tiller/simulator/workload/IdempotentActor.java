@@ -9,7 +9,7 @@ import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package dev.tiller.simulator.workload;
 import dev.tiller.broker.Broker;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.ListProducers;

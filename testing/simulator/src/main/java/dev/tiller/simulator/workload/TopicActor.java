@@ -12,7 +12,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.TopicAdmin;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.simulator.cluster.LogMonitor;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.nio.ByteBuffer;

@@ -8,7 +8,7 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.client.proxy.StaleTicketException;
+import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.concurrent.CompletableFuture;

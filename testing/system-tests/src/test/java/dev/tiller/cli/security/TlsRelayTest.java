@@ -13,7 +13,7 @@ import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;

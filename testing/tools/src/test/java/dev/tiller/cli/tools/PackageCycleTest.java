@@ -1,15 +1,12 @@
 package dev.tiller.cli.tools;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.graph.Graph;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
-import com.google.common.io.Resources;
 import java.io.File;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -25,14 +22,17 @@ class PackageCycleTest {
       Pattern.compile("dev\\.tiller\\.([\\w.]+)\\S* +-> dev\\.tiller\\.([\\w.]+)");
 
   @Test
-  void onlyTheListedPackagesFormCycles() throws IOException {
-    Graph<String> dependencies = readDependencies("-verbose:package");
-
+  void packagesFormNoCycleBelowTheClientsPublicApi() {
+    MutableGraph<String> dependencies = readDependencies("-verbose:package");
     assertThat(dependencies.nodes()).contains("raft", "queue.lease", "cli");
-    assertThat(findCycles(dependencies))
-        .as("the packages in cycles; package-cycles.txt may only shrink")
-        .containsExactlyInAnyOrderElementsOf(
-            Resources.readLines(Resources.getResource("package-cycles.txt"), UTF_8));
+
+    // TillerClient returns AdminClient, whose results have a TillerException. ClientBuilder creates
+    // the implementation, and Message checks its limits with it.
+    for (String target : List.of("client.admin", "client.internal", "client.internal.assembly")) {
+      assertThat(dependencies.removeEdge("client", target)).as(target).isTrue();
+    }
+
+    assertThat(findCycles(dependencies)).isEmpty();
   }
 
   @Test
@@ -61,7 +61,7 @@ class PackageCycleTest {
   }
 
   /** A nested class counts as its top-level class. */
-  private static Graph<String> readDependencies(String levelOption) {
+  private static MutableGraph<String> readDependencies(String levelOption) {
     List<String> arguments =
         new ArrayList<>(List.of(levelOption, "-filter:none", "-e", "dev\\.tiller\\..*"));
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {

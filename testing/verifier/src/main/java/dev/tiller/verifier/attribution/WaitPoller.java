@@ -2,8 +2,8 @@ package dev.tiller.verifier.attribution;
 
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
-import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.internal.admin.DefaultAdminClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.localcluster.Futures;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.WaitReport;

@@ -4,7 +4,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
 import dev.tiller.client.admin.AdminClient;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.verifier.RequestPipeline;
 import dev.tiller.verifier.attribution.SampleLimits;
 import dev.tiller.verifier.attribution.Samples;

@@ -1,7 +1,7 @@
 package dev.tiller.verifier.recording;
 
 import dev.tiller.client.TillerClient;
-import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.assembly.DefaultClient;
 import dev.tiller.localcluster.Futures;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.Wait;

@@ -1,4 +1,4 @@
-package dev.tiller.client.proxy;
+package dev.tiller.client.proxy.spi;
 
 /** Bounds the responses that the operations of one proxied request hold. Must be thread-safe. */
 public interface ResponseBudget {

@@ -1,11 +1,6 @@
-package dev.tiller.protocol;
+package dev.tiller.protocol.packed;
 
-import dev.tiller.protocol.packed.EncodedGrants;
-import dev.tiller.protocol.packed.FrameItems;
-import dev.tiller.protocol.packed.RequestBody;
-import dev.tiller.protocol.packed.RequestReader;
-import dev.tiller.protocol.packed.ResponseReader;
-import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.BufferWriter;

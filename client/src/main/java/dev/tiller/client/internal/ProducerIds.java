@@ -1,6 +1,5 @@
-package dev.tiller.client.internal.producer;
+package dev.tiller.client.internal;
 
-import dev.tiller.client.internal.Errors;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.SessionId;

@@ -1,4 +1,6 @@
-package dev.tiller.protocol;
+package dev.tiller.protocol.packed;
+
+import dev.tiller.protocol.FrameSpacing;
 
 /** Applies a {@link FrameSpacing} to one direction of a connection. Owned by its loop. */
 final class FramePacer {

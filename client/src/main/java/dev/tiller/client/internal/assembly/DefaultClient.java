@@ -1,4 +1,4 @@
-package dev.tiller.client.internal;
+package dev.tiller.client.internal.assembly;
 
 import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Interceptor;
@@ -9,6 +9,12 @@ import dev.tiller.client.Producer;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.WorkerBuilder;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.internal.ClientCall;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.ClientEnvironment;
+import dev.tiller.client.internal.ClientSettings;
+import dev.tiller.client.internal.ClosingResource;
+import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.admin.DefaultAdminClient;
 import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.client.internal.producer.AbstractProducer;
@@ -17,6 +23,7 @@ import dev.tiller.client.internal.producer.DefaultNamedProducer;
 import dev.tiller.client.internal.producer.IdempotentSender;
 import dev.tiller.client.internal.producer.SendBuffer;
 import dev.tiller.client.internal.worker.DefaultWorkerBuilder;
+import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.OpenSession;
@@ -36,6 +43,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   private final DefaultLowLevelClient lowLevelClient;
   private final IdempotentSender idempotentSender;
   private final AdminClient adminClient;
+  private final HandlerIsolation handlerIsolation;
   private boolean closing;
 
   /** Creates a client and starts to connect. */
@@ -54,6 +62,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     sendBuffer = new SendBuffer(context);
     lowLevelClient = new DefaultLowLevelClient(context);
     idempotentSender = new IdempotentSender(context, sendBuffer, lowLevelClient.getAdmission());
+    handlerIsolation = new HandlerIsolation(context.getLoop());
     adminClient = new DefaultAdminClient(context);
     context.getLoop().execute(this::refreshBrokers);
   }
@@ -128,7 +137,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
 
   @Override
   public WorkerBuilder newWorker(Collection<String> queues) {
-    return new DefaultWorkerBuilder(context, queues);
+    return new DefaultWorkerBuilder(context, handlerIsolation, queues);
   }
 
   @Override
@@ -154,7 +163,6 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     context.getResources().abortAll();
   }
 
-  /** Without it, an idle client would be cut off once every broker that it knows is replaced. */
   /**
    * Estimates the heap that the client keeps between operations, without connections and queue IDs.
    */
@@ -167,6 +175,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     context.getQueues().disableCache();
   }
 
+  /** Without it, an idle client would be cut off once every broker that it knows is replaced. */
   private void refreshBrokers() {
     if (!closing) {
       context.getRouter().refreshBrokers();

@@ -1,7 +1,8 @@
-package dev.tiller.protocol;
+package dev.tiller.protocol.packed;
 
-import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Idempotency;
@@ -72,7 +73,7 @@ public final class IdempotentSends {
 
   /** Checks {@code send}, for which {@link #removeIdempotency} has returned {@code plainSend}. */
   public static @Nullable Failure checkSend(SendView send, SendView plainSend) {
-    Failure failure = Validation.checkSend(plainSend);
+    Failure failure = ViewValidation.checkSend(plainSend);
     int queueId = RouteKeys.getQueueId(send.messages().get(0).routeKey());
     for (int index = 0; failure == null && index < send.messages().size(); index++) {
       MessageView message = send.messages().get(index);

@@ -1,4 +1,4 @@
-package dev.tiller.client.proxy;
+package dev.tiller.client.proxy.spi;
 
 import java.util.Set;
 

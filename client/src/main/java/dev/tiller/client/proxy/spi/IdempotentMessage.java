@@ -1,4 +1,4 @@
-package dev.tiller.client.proxy;
+package dev.tiller.client.proxy.spi;
 
 import dev.tiller.client.Message;
 import java.time.Duration;

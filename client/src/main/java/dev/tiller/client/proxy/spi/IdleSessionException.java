@@ -1,4 +1,4 @@
-package dev.tiller.client.proxy;
+package dev.tiller.client.proxy.spi;
 
 /** The cause of {@code SESSION_EXPIRED} for an anonymous session. */
 public final class IdleSessionException extends RuntimeException {

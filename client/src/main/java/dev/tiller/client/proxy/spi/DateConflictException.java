@@ -1,4 +1,4 @@
-package dev.tiller.client.proxy;
+package dev.tiller.client.proxy.spi;
 
 /** The cause of a {@code CONFLICT} that a request has got because of its date. */
 public final class DateConflictException extends RuntimeException {

@@ -1,4 +1,4 @@
-package dev.tiller.client.proxy;
+package dev.tiller.client.proxy.spi;
 
 /** Refuses, without any effect, a write that {@link ClientGroup#startWithTicket} started. */
 public final class StaleTicketException extends RuntimeException {

@@ -1,4 +1,4 @@
-package dev.tiller.client.internal.subscription;
+package dev.tiller.client.internal;
 
 import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Ticket;
@@ -38,21 +38,21 @@ public final class BacklogHistory {
   private final Set<Source> probedSources = new HashSet<>();
 
   /** Hides the backlogs of a shard for {@link #STALL_BACKOFF_MS}. */
-  void recordStall(int shardId, long nowMs) {
+  public void recordStall(int shardId, long nowMs) {
     backoffEndTimesMsByShardId.put(shardId, nowMs + STALL_BACKOFF_MS);
   }
 
   /** Records how long the request for a ticket took, which a shard answers without a read. */
-  void recordRoundTrip(int shardId, long roundTripMs) {
+  public void recordRoundTrip(int shardId, long roundTripMs) {
     roundTripsMsByShardId.put(shardId, roundTripMs);
   }
 
-  void recordTicket(int shardId, Ticket ticket, long nowMs) {
+  public void recordTicket(int shardId, Ticket ticket, long nowMs) {
     ticketsByShardId.put(shardId, new RecentTicket(ticket, nowMs));
   }
 
   /** Returns a ticket that has just arrived for an earlier receive, or null. */
-  @Nullable Ticket findRecentTicket(int shardId, long nowMs) {
+  public @Nullable Ticket findRecentTicket(int shardId, long nowMs) {
     RecentTicket recent = ticketsByShardId.get(shardId);
     return recent != null && nowMs - recent.arrivalMs() < MAX_TICKET_AGE_MS
         ? recent.ticket()
@@ -60,20 +60,21 @@ public final class BacklogHistory {
   }
 
   /** Returns 0 if no round trip is known. */
-  long getRoundTripMs(int shardId) {
+  public long getRoundTripMs(int shardId) {
     return roundTripsMsByShardId.getOrDefault(shardId, 0L);
   }
 
   /** Returns false if a {@link BacklogProbe} already runs for this shard and these queues. */
-  boolean tryStartProbe(int shardId, List<Integer> queueIds) {
+  public boolean tryStartProbe(int shardId, List<Integer> queueIds) {
     return probedSources.add(new Source(shardId, queueIds));
   }
 
-  void finishProbe(int shardId, List<Integer> queueIds) {
+  public void finishProbe(int shardId, List<Integer> queueIds) {
     probedSources.remove(new Source(shardId, queueIds));
   }
 
-  void recordStatus(int shardId, List<Integer> queueIds, SubscriptionStatus status, long nowMs) {
+  public void recordStatus(
+      int shardId, List<Integer> queueIds, SubscriptionStatus status, long nowMs) {
     if (status.backlog() == 0) {
       forgetBacklog(shardId, queueIds);
       return;
@@ -84,12 +85,12 @@ public final class BacklogHistory {
     }
   }
 
-  void forgetBacklog(int shardId, List<Integer> queueIds) {
+  public void forgetBacklog(int shardId, List<Integer> queueIds) {
     startTimesMs.remove(new Source(shardId, queueIds));
   }
 
   /** Returns 0 if no backlog is known or the shard has stalled recently. */
-  long getAgeMs(int shardId, List<Integer> queueIds, long nowMs) {
+  public long getAgeMs(int shardId, List<Integer> queueIds, long nowMs) {
     if (nowMs < backoffEndTimesMsByShardId.getOrDefault(shardId, nowMs)) {
       return 0;
     }

@@ -1,4 +1,4 @@
-package dev.tiller.client.internal.producer;
+package dev.tiller.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

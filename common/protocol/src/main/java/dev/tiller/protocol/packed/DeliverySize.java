@@ -1,7 +1,6 @@
-package dev.tiller.protocol;
+package dev.tiller.protocol.packed;
 
-import dev.tiller.protocol.packed.GrantView;
-import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.protocol.DecodedSize;
 
 /** The size that {@code Subscribe.max_bytes} bounds. Each delivery repeats its key and state. */
 public final class DeliverySize {

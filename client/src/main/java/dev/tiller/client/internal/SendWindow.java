@@ -1,4 +1,4 @@
-package dev.tiller.client.internal.producer;
+package dev.tiller.client.internal;
 
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.routing.ResponseHandler;
@@ -41,18 +41,18 @@ public final class SendWindow {
   }
 
   /** Returns whether a request may start without overtaking a waiter. */
-  boolean isOpen() {
+  public boolean isOpen() {
     return usedBytes < sizeBytes && waiters.isEmpty();
   }
 
   /** Runs {@code waiter} once, in a later task, when it may start one request. */
-  void awaitTurn(Runnable waiter) {
+  public void awaitTurn(Runnable waiter) {
     waiters.add(waiter);
     scheduleTurns();
   }
 
   /** Counts a request, and returns the handler for its response, which calls {@code handler}. */
-  ResponseHandler startRequest(long costBytes, ResponseHandler handler) {
+  public ResponseHandler startRequest(long costBytes, ResponseHandler handler) {
     usedBytes += costBytes;
     int halvingCountAtStart = halvingCount;
     return response -> {

@@ -1,0 +1,2 @@
+/** The values, callbacks and failures that a proxy exchanges with the client's internals. */
+package dev.tiller.client.proxy.spi;
