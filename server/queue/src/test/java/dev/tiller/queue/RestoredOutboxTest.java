@@ -225,6 +225,20 @@ class RestoredOutboxTest extends PreparedCommitFixture {
     assertThat(drainOutputs()).containsExactly("lost");
   }
 
+  @Test
+  void newOutputThatEqualsALostOneIsNotTakenForItsDuplicate() {
+    OutgoingMessage output = createMessage(BILLING, "b", "output");
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    worker.commit(leaseMessage("k", output));
+    source.restoreRows(copy);
+    worker.reconnect();
+
+    RecordingCall commit = worker.commit(leaseMessage("k", output));
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertStopped(commit);
+  }
+
   private void transferRecordOfNextLeader() {
     destination.setReachable(true);
     cluster.failOver(DISPATCH);

@@ -524,18 +524,6 @@ class RestoredShardTest extends PreparedCommitFixture {
     assertThat(source.countRows(Tables.OUTBOX)).isEqualTo(1);
   }
 
-  @Test
-  void newOutputThatEqualsALostOneIsNoDuplicate() {
-    saveCopy(source);
-    commitOutputs("output", 1);
-    restoreCopy(source);
-
-    RecordingCall commit = worker.commit(leaseMessage("k", createMessage(BILLING, "b", "output0")));
-
-    assertStopped(source, "stored the outbox position");
-    assertThat(commit.getResponses()).noneMatch(RestoredShardTest::isSuccess);
-  }
-
   private static boolean isSuccess(Message response) {
     return !((Response) response).hasFailure();
   }
