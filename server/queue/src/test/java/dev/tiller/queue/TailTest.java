@@ -23,6 +23,7 @@ import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
@@ -76,6 +77,36 @@ class TailTest {
     assertThat(defaults.getShard(DISPATCH).countRows(Tables.TAIL)).isZero();
 
     defaults.loop.advanceMs(TestCluster.TIMING.tickMs());
+    defaults.sendToKeys(DISPATCH, "late", 10, 0);
+
+    assertThat(defaults.getShard(DISPATCH).countRows(Tables.TAIL)).isEqualTo(10);
+  }
+
+  @Test
+  void queueWithRecentGrantsStartsATailOnlyAfterSixTicks() {
+    TestCluster defaults = new TestCluster(QueueServiceSettings.DEFAULT.sizes(), 256 << 20);
+    TestWorker worker = defaults.subscribeWorker(DISPATCH, 0);
+    for (int tick = 0; tick < 6; tick++) {
+      defaults.sendToKeys(DISPATCH, "tick" + tick, 300, 0);
+      worker.addCredit(1);
+      assertThat(defaults.getShard(DISPATCH).countRows(Tables.TAIL)).isZero();
+      defaults.loop.advanceMs(TestCluster.TIMING.tickMs());
+    }
+
+    defaults.sendToKeys(DISPATCH, "late", 10, 0);
+
+    assertThat(defaults.getShard(DISPATCH).countRows(Tables.TAIL)).isEqualTo(10);
+  }
+
+  @Test
+  void queueWhoseGrantsStoppedStartsATailAfterOneTick() {
+    TestCluster defaults = new TestCluster();
+    defaults.sendToKeys(DISPATCH, "consumed", 1, 0);
+    assertThat(defaults.subscribeWorker(DISPATCH, 1).takeGrants()).hasSize(1);
+    defaults.loop.advanceMs(TestCluster.TIMING.tickMs());
+    defaults.sendToKeys(DISPATCH, "early", KEY_COUNT, 0);
+    defaults.loop.advanceMs(TestCluster.TIMING.tickMs());
+
     defaults.sendToKeys(DISPATCH, "late", 10, 0);
 
     assertThat(defaults.getShard(DISPATCH).countRows(Tables.TAIL)).isEqualTo(10);

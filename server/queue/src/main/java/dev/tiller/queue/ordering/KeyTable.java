@@ -169,6 +169,7 @@ public final class KeyTable {
     queue.grantsUntilPage--;
     queue.idle = false;
     queue.ticksWithoutGrant = 0;
+    queue.lastGrantMs = runtime.loop.getMonotonicMs();
     if (queue.hasTail()) {
       listener.onKeyTaken(entry);
     }

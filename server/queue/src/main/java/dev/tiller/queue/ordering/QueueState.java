@@ -78,6 +78,9 @@ public final class QueueState {
   /** The ticks in which that evictor has seen ready keys, since the last grant. */
   int ticksWithoutGrant;
 
+  /** The monotonic time at which a ready key was last taken for a grant. */
+  long lastGrantMs = Long.MIN_VALUE;
+
   /** The grants after which a page is read even if many keys are ready. */
   long grantsUntilPage;
 

@@ -24,6 +24,15 @@ final class TailPolicy {
   /** A tail with more keys than this is never given up. */
   private static final int MAX_COUNTED_KEYS = 32_768;
 
+  /**
+   * The age at which the ready keys of a queue with recent grants start a tail. An overload alone
+   * builds a younger backlog. Even a small tail keeps the log's segments for another checkpoint, so
+   * the log would grow while the disk is busiest. See journal/overload-collapse.md.
+   */
+  private static final int CONSUMED_AGE_TICKS = 6;
+
+  private static final int RECENT_GRANT_TICKS = 2;
+
   private static final int COUNTED_KEY_BYTES = 24;
 
   private final ShardRuntime runtime;
@@ -44,7 +53,7 @@ final class TailPolicy {
             || (readyCount > pageRows / SCARCE_MEMORY_DIVISOR
                 && runtime.cachedKeyMemory.isHalfExhausted())
             || (readyCount >= pageRows
-                && getReadyAgeMs(queue) >= runtime.timing.tickMs()
+                && getReadyAgeMs(queue) >= getMinReadyAgeMs(queue)
                 && !(queue.isFullyResident()
                     && needsRuns(queue, queue.counts.getMessageCount() / readyCount)));
     return lagging && runtime.catalog.hasFeatureLevel(FeatureLevel.V4);
@@ -88,6 +97,12 @@ final class TailPolicy {
 
   private static boolean needsRuns(QueueState queue, long messagesPerKey) {
     return messagesPerKey >= MIN_RUN_LENGTH && queue.leaseCount < MIN_PARALLEL_LEASES;
+  }
+
+  private long getMinReadyAgeMs(QueueState queue) {
+    long tickMs = runtime.timing.tickMs();
+    long recentMs = runtime.loop.getMonotonicMs() - RECENT_GRANT_TICKS * tickMs;
+    return queue.lastGrantMs > recentMs ? CONSUMED_AGE_TICKS * tickMs : tickMs;
   }
 
   private long getReadyAgeMs(QueueState queue) {
