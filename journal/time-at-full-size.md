@@ -67,6 +67,53 @@ a kernel that packs threads onto few virtual cores. The disk is no limit. A prof
 - **On 48 brokers** the longest stall of a typical second was about 1.5 s, so the target of 1 s is missed even between faults. The power losses were followed by stalls of 2.1 and 4.5 s, and the pauses by 1.9 and 4.5 s.
   The cut stalled one shard for 8.4 s, while 2.6 cores of its second voter were stolen. One flush of 4.8 s caused a stall of 6.8 s. The slowest 1% were 15 s later than the lag, and 83% of them waited for a worker's credit.
 
+### The repetition on 200 brokers
+
+Commit fe372fd2 ran on 200 brokers and 104 load machines of 4 cores, with a client for each of the 20,000 workers, and the second stage 10 s behind. After a ramp of 90 s, the five minutes had
+two power losses, two pauses of 10 s and a cut of 15 s, one minute apart. The log used direct I/O, whose writes the simulated power loss keeps.
+
+**It held, and verified 419 million commits. The longest stall was 13 s, against a target of 1 s.**
+
+| | Result | Limit or target |
+|---|---|---|
+| Commits/s | 1,199,671; no send refused or skipped, no lease expired | 1.2 million offered |
+| Send to second commit: typical; slowest 1% | 10.03 s; 25.3 s | The lag of 10 s |
+| Send alone: typical; slowest 1% | 88 ms; 1.8 s | |
+| Per commit: CPU; disk; network | 221 µs; 11.2 KB; 10.7 KB | |
+| Splits; moves; leadership transfers | 20; 79; 558 | |
+
+| Cores of 4 (median; 90th percentile; highest) | Brokers | Load machines |
+|---|---|---|
+| User code | 1.00; 1.10; 1.19 | 0.73; 0.83; 1.20 |
+| Kernel and tunnel, without interrupts | 1.42; 1.51; 1.60 | 1.27; 1.42; 1.51 |
+| Soft interrupts | 0.25; 0.27; 0.28 | 0.23; 0.27; 0.29 |
+| Stolen by the host | 0.44; 0.96; 2.26 | 0.54; 1.16; 2.32 |
+| Idle | 0.78; 0.94; 1.17 | 1.19; 1.39; 1.59 |
+| Disk busy, % | 20; 23; 28 | |
+
+- **The saturated resource is the CPU time of the most stolen brokers.** The two longest stalls each waited for a follower on such a host. The one of 13 s began with the first power loss, which left that follower as a shard's
+  only other voter; its host withheld 1.6 cores, and a batch waited 7.2 s for it. The one of 12 s had no injected fault, and its follower lacked 2.1 cores. A follower that is short of CPU time lags unnoticed until a quorum needs it.
+- Of the slowest 1%, 84% waited for a grant or for a worker's credit, and no broker had more than 4% of them. We did not separate the stolen load machines' share of that, so the p99 is not Tiller's alone.
+- The kernel counted 20.4 KB written per commit. These machines' data directory is on a loop device, so each write passes two devices; the data device alone wrote a median of 68 MB/s, which matches the 11.2 KB.
+
+## This release against 0.3 on 24 brokers
+
+The builds took turns on the same 24 brokers and 13 load machines, each as a new cluster, at 144,000 commits/s for 25 s after a ramp of 50 s. The rows are in the order of their runs, and each verified.
+
+| Brokers; load generator | p50, ms | p99, ms | Longest stall, s | CPU per commit, µs | Flushes per 1,000 commits |
+|---|---|---|---|---|---|
+| 0.3; 0.3 | 94 | 455 | 1.1 | 167 | 147 |
+| fe372fd2; fe372fd2 | 130 | 676 | 1.9 | 173 | 113 |
+| The same with four replication peers | 112 | 1,114 | 3.5 | 183 | 120 |
+| fe372fd2; 0.3 | 133 | 754 | 1.7 | 172 | 107 |
+| 0.3; 0.3 | 110 | 659 | 2.1 | 169 | 141 |
+| fe372fd2; fe372fd2 | 115 | 344 | 0.9 | 175 | 120 |
+
+Four more runs were made, but their summaries were lost: we ended the cluster without checking that they had been copied. The brokers' own counters remain for the last pair. On the median broker, a batch took 27.5 ms
+to commit on 0.3 and 30.2 ms now. Packets, frames and the loops' CPU time were within 5%, and the control loop took 0.03 cores instead of 0.02.
+
+So the typical message is slower in both pairs, by 38% and 5%, and the cause is in the brokers. It remains unknown: the one run without the scatter lies within the spread of the others.
+
 ## This release against 0.3 on the same 48 brokers
 
 There were 27 load machines of 4 cores, shared clients, no lag, a ramp of 55 s and steps of 20 s. The rows are in the order of their runs. Cells show p50 / p99 in ms, the longest stall in s, and µs per commit. Each run verified, and reached at least 94% of each rate.
