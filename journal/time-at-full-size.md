@@ -92,7 +92,7 @@ two power losses, two pauses of 10 s and a cut of 15 s, one minute apart. The lo
 | Disk busy, % | 20; 23; 28 | |
 
 - **The saturated resource is the CPU time of the most stolen brokers.** The two longest stalls each waited for a follower on such a host. The one of 13 s began with the first power loss, which left that follower as a shard's
-  only other voter; its host withheld 1.6 cores, and a batch waited 7.2 s for it. The one of 12 s had no injected fault, and its follower lacked 2.1 cores. A follower that is short of CPU time lags unnoticed until a quorum needs it.
+  only other voter; its host withheld 1.6 cores, and a batch waited 7.2 s for it. The one of 12 s had no injected fault, and its follower lacked 2.1 cores. Such a follower lags, which delays commits once a quorum needs it.
 - Of the slowest 1%, 84% waited for a grant or for a worker's credit, and no broker had more than 4% of them. We did not separate the stolen load machines' share of that, so the p99 is not Tiller's alone.
 - The kernel counted 20.4 KB written per commit. These machines' data directory is on a loop device, so each write passes two devices; the data device alone wrote a median of 68 MB/s, which matches the 11.2 KB.
 
