@@ -31,6 +31,8 @@ A cut costs each replica one checkpoint, and its leader the compaction of the en
 
 A quarter of the seeds take backups under their faults, and restore up to two. In seeds 1 to 500, 515 backups completed and 215 were restored without a wrong state.
 Three planted bugs were caught within 120 seeds: no number on transfers, none on responses, and entries that stay held.
+Later the second survived 480 seeds, because all shards cut within one round trip. Most backup seeds now delay the cut's request to 60% of the shards by 200 ms.
+With a backup in every seed, that bug then failed 19 of 60.
 
 ## The IDs of delayed messages
 

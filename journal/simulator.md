@@ -55,7 +55,7 @@ Model testers found bugs on a commit that passed 40,000 seeds. Each addition bel
 | Late requests | `late-request-accepted`, `purge-step-has-no-cutoff` | Holding random frames caught the first in 1 of 300 seeds, so administrative writes are held more often. The second was missed in 1,000 seeds, until the purge had its own connection and a timeout below the silence timeout. |
 | A stale leader, and former members with erased or restored disks | `snapshot-ends-empty-status`, `former-member-counts-as-unverified`, `former-member-supports-stale-leader` | The brokers are drained, so their disks hold no current replica. `LogMonitor` sees a second history even if no client uses it. The first two were caught alone until the fix for the third also prevented them, so their patches now include the third. |
 | A lasting one-way partition | `pre-vote-cancels-every-campaign` | Progress is required during the fault, so no other may overlap it. |
-| Reads across a deletion | `transfer-ignores-deletion`, `redrive-ignores-deletion` | A client cannot tell whether a message was stored before or after the deletion, so the check reads the log. Stalls at random times missed both in 200 seeds. `DeletionActor` now slows the reads itself. |
+| Reads across a deletion | `transfer-ignores-deletion`, `redrive-ignores-deletion` | A client cannot tell whether a message was stored before or after the deletion, so the check reads the log. Stalls at random times missed both in 200 seeds. `DeletionActor` now slows the reads itself. With tails, its target was always resident, and the second bug survived 480 seeds. With the actor in every seed, a target that gets no sends caught it in 1 of 60, and four sources in 0 of 60: most deletions ended before the read began, or after it. Stalling the reads during the deletion caught it in 6 of 40. |
 | A limit on entry size | `batch-gate-stays-open` | The real limit is far above any simulated entry. The check allows a full batch, twice the largest request and 4 KiB. |
 
 The first drain under traffic did not end in one seed. It had drawn 8 KiB of retained log and 82 ms per snapshot chunk, so the log was

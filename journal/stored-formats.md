@@ -37,8 +37,8 @@ producer's ID, and the last fencing tokens of a deleted and a re-created queue.
 
 `stored-format-2-generator.patch` applies to 14245a5 and writes `data-format-2.zip`, with two clusters of three brokers. Their queue shards have one replica
 and their controller has three, so stopping broker 3 leaves outputs in broker 1's outbox with no setting changed but the checkpoint interval.
-Brokers [now refuse](bugs/one-replica-on-several-brokers.md) such a cluster, so its test migrates it with `cluster recover`. That ends its lease handles and its anonymous
-session, which only the archives of formats 1 and 3 still check.
+Brokers [now refuse](bugs/one-replica-on-several-brokers.md) such a cluster, so its test migrates it with `cluster recover`. For a while no test started a broker on format 2.
+`stored-format-2-replicated-generator.patch` therefore writes the same contents on five brokers with three replicas, to `data-format-2-replicated.zip`.
 
 Each cluster has messages, states, an open lease, delayed messages, a dead letter, a parked key, a token, both kinds of producer, a split queue, moved shards, and
 two commits with three undelivered outputs. In `checkpoint`, the generator counted those three outbox rows and both delayed messages in the checkpoint store. In `wal` it

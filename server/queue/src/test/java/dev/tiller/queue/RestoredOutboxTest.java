@@ -42,6 +42,7 @@ class RestoredOutboxTest extends PreparedCommitFixture {
 
     for (int index = 0; index < restoreCount; index++) {
       assertStopped(restoreAndRetry(copy, commit));
+      destination.failOver();
     }
 
     assertThat(drainOutputs()).containsExactly("earlier", BODY, "lost");

@@ -94,6 +94,18 @@ class StoredDataTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"checkpoint", "wal"})
+  void clusterOfFormatVersion2OpensWhole(String dataSet) throws IOException {
+    extractArchive("data-format-2-replicated.zip", directory);
+    Path clusterDirectory = directory.resolve(dataSet);
+    Properties manifest = readManifest(clusterDirectory);
+    StoredDataArchive.runBrokers(
+        "127.74.0.2",
+        listBrokerDirectories(clusterDirectory),
+        client -> verifyCluster(client, manifest));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "wal"})
   void clusterOfFormatVersion3OpensWhole(String dataSet) throws IOException {
     extractArchive("data-format-3.zip", directory);
     Path clusterDirectory = directory.resolve(dataSet);
