@@ -70,9 +70,9 @@ class ProducerTest {
     assertThat(getSend(probe)).isEqualTo(first);
     cluster.acceptCall(probe);
 
-    List<Call> rest = cluster.takeCalls(SEND);
-    assertThat(getSend(rest.get(0))).isEqualTo(second);
-    assertThat(getSend(rest.get(1)).getFirstSequence()).isEqualTo(3);
+    List<Call> remainingCalls = cluster.takeCalls(SEND);
+    assertThat(getSend(remainingCalls.get(0))).isEqualTo(second);
+    assertThat(getSend(remainingCalls.get(1)).getFirstSequence()).isEqualTo(3);
   }
 
   @Test

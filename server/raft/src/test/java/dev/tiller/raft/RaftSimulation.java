@@ -60,7 +60,7 @@ final class RaftSimulation {
     addProcessFaults();
     addNetworkFaults();
     if (hasDiskFaults) {
-      addAction(2, () -> backUpDisk(pickReplica()));
+      addAction(2, () -> backUpDisk(chooseReplica()));
       addAction(2, this::damageDisk);
     }
   }
@@ -69,7 +69,7 @@ final class RaftSimulation {
   Map<String, Long> run() {
     int maxIntervalBits = random.nextInt(7, 12);
     for (int i = 0; i < ACTION_COUNT; i++) {
-      pickElement(actions).run();
+      chooseElement(actions).run();
       cluster.advanceTime(random.nextInt(1 << random.nextInt(maxIntervalBits)));
     }
     endFaults();
@@ -85,7 +85,7 @@ final class RaftSimulation {
         0,
         () ->
             runOnLeaders(
-                leader -> countIf("transfer", leader.node.transferLeadership(pickReplica().id))));
+                leader -> countIf("transfer", leader.node.transferLeadership(chooseReplica().id))));
     addAction(0, () -> runOnNode(replica -> replica.writeCheckpoint(random.nextInt(4))));
     addAction(0, () -> runOnNode(replica -> replica.node.startElection()));
     addAction(0, () -> runOnNode(this::deleteIfRemoved));
@@ -93,11 +93,11 @@ final class RaftSimulation {
   }
 
   private void addProcessFaults() {
-    addAction(0, () -> crashReplica(pickReplica()));
-    addAction(0, () -> pickReplica().restart());
+    addAction(0, () -> crashReplica(chooseReplica()));
+    addAction(0, () -> chooseReplica().restart());
     addAction(0, () -> runOnNode(replica -> replica.setPaused(true)));
-    addAction(0, () -> pickReplica().setDiskStalled(true));
-    addAction(12, () -> recoverReplica(pickReplica()));
+    addAction(0, () -> chooseReplica().setDiskStalled(true));
+    addAction(12, () -> recoverReplica(chooseReplica()));
     addAction(2, () -> cluster.getReplicas().forEach(this::recoverReplica));
     addAction(
         0,
@@ -113,7 +113,7 @@ final class RaftSimulation {
     addAction(0, () -> cluster.dropFilter = createLinkFilter());
     addAction(0, () -> cluster.delayFilter = createLinkFilter());
     addAction(0, () -> cluster.releaseMessages(createLinkFilter()));
-    addAction(0, () -> cluster.resetConnections(pickReplica().id));
+    addAction(0, () -> cluster.resetConnections(chooseReplica().id));
     addAction(0, () -> runOnLeaders(this::isolateLeader));
     addAction(0, this::duplicateMessages);
     addAction(3, cluster::healNetwork);
@@ -126,11 +126,11 @@ final class RaftSimulation {
 
   private void changeMembership(TestReplica leader) {
     Membership membership = leader.node.getMembership();
-    int id = pickReplica().id;
+    int id = chooseReplica().id;
     countIf("change during a demotion", membership.hasDemotion());
     countIf("change during a replacement", membership.hasReplacement());
     if (membership.getLearnersCount() > 0 && random.nextBoolean()) {
-      countIf("promotion", leader.node.promoteLearner(pickElement(membership.getLearnersList())));
+      countIf("promotion", leader.node.promoteLearner(chooseElement(membership.getLearnersList())));
     } else if (!Memberships.isMember(membership, id)) {
       countIf("learner", leader.node.addLearner(id));
     } else if (!hasDiskFaults || membership.getVotersCount() > MIN_VOTERS_FOR_DISK_FAULTS) {
@@ -195,12 +195,12 @@ final class RaftSimulation {
       return;
     }
     if (damagedReplicaId == RaftNode.NO_REPLICA || isVerified(damagedReplicaId)) {
-      damagedReplicaId = pickElement(cluster.checker.getCommittedMembership().getVotersList());
+      damagedReplicaId = chooseElement(cluster.checker.getCommittedMembership().getVotersList());
     }
     List<TestDisk> backups = backupsByReplica.get(damagedReplicaId);
     TestDisk disk = new TestDisk();
     if (backups != null && random.nextInt(4) > 0) {
-      disk = random.nextBoolean() ? backups.get(backups.size() - 1) : pickElement(backups);
+      disk = random.nextBoolean() ? backups.get(backups.size() - 1) : chooseElement(backups);
     }
     countIf("damage during a demotion", cluster.checker.getCommittedMembership().hasDemotion());
     cluster.countEvent(disk.hasCheckpoint() ? "rolled-back disk" : "empty disk");
@@ -247,7 +247,7 @@ final class RaftSimulation {
 
   private Predicate<Envelope> createLinkFilter() {
     long bits = random.nextLong();
-    int id = pickReplica().id;
+    int id = chooseReplica().id;
     return switch (random.nextInt(6)) {
       case 0 -> envelope -> envelope.involves(id);
       case 1 ->
@@ -275,7 +275,7 @@ final class RaftSimulation {
   }
 
   private void runOnNode(Consumer<TestReplica> action) {
-    TestReplica replica = pickReplica();
+    TestReplica replica = chooseReplica();
     if (replica.isResponsive()) {
       action.accept(replica);
     }
@@ -287,11 +287,11 @@ final class RaftSimulation {
     }
   }
 
-  private TestReplica pickReplica() {
-    return pickElement(cluster.getReplicas());
+  private TestReplica chooseReplica() {
+    return chooseElement(cluster.getReplicas());
   }
 
-  private <T> T pickElement(List<T> elements) {
+  private <T> T chooseElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 }

@@ -201,10 +201,10 @@ final class CreditAllocator {
             .limit(capacity)
             .toList();
     for (CreditAccount account : starvedAccounts) {
-      int amount = Math.min(account.demand, capacity / starvedAccounts.size());
-      freeCapacity += amount;
-      addCredit(account, amount);
-      setDemand(account, account.demand - amount);
+      int addedCredit = Math.min(account.demand, capacity / starvedAccounts.size());
+      freeCapacity += addedCredit;
+      addCredit(account, addedCredit);
+      setDemand(account, account.demand - addedCredit);
     }
     return !starvedAccounts.isEmpty();
   }
@@ -213,8 +213,8 @@ final class CreditAllocator {
     while (freeCapacity > 0 && !accounts.isEmpty()) {
       int portion = divideRoundingUp(freeCapacity, accounts.size());
       CreditAccount account = selectNextAccount(accounts);
-      int amount = Math.min(portion, account.demand);
-      addCredit(account, amount);
+      int addedCredit = Math.min(portion, account.demand);
+      addCredit(account, addedCredit);
       account.deferred |= account.standby && !isMuchOlderThanAssigned(account);
       boolean old =
           account.backlogAgeMs * backloggedAccounts.size() > totalBacklogAgeMs
@@ -225,7 +225,7 @@ final class CreditAllocator {
         accounts.remove(account);
         accounts.add(account);
       }
-      setDemand(account, account.demand - amount);
+      setDemand(account, account.demand - addedCredit);
     }
   }
 
@@ -304,14 +304,14 @@ final class CreditAllocator {
     return retryNeeded;
   }
 
-  private void addCredit(CreditAccount account, int maxAmount) {
-    int amount = Math.min(maxAmount, freeCapacity);
-    if (amount > 0 && account.active) {
+  private void addCredit(CreditAccount account, int maxCredit) {
+    int addedCredit = Math.min(maxCredit, freeCapacity);
+    if (addedCredit > 0 && account.active) {
       if (account.unsentCredit == 0) {
         unsentAccounts.add(account);
       }
-      account.unsentCredit += amount;
-      changeCredit(account, amount);
+      account.unsentCredit += addedCredit;
+      changeCredit(account, addedCredit);
     }
   }
 

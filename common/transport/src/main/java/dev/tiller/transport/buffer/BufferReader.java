@@ -1,7 +1,6 @@
 package dev.tiller.transport.buffer;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.List;
@@ -100,11 +99,6 @@ public final class BufferReader {
       throw new MalformedBufferException("a varint exceeds 31 bits at offset " + position);
     }
     return (int) value;
-  }
-
-  /** Reads a ZigZag-encoded varint. */
-  public long readSignedVarlong() {
-    return CodedInputStream.decodeZigZag64(readVarlong());
   }
 
   /** Returns the next bytes as a slice, without adding a reference. */

@@ -93,10 +93,6 @@ public final class BufferWriter {
     buffer.putByte(Objects.checkIndex(offset, position), value);
   }
 
-  public void setShort(int offset, int value) {
-    buffer.putShort(Objects.checkFromIndexSize(offset, Short.BYTES, position), value);
-  }
-
   public void setInt(int offset, int value) {
     buffer.putInt(Objects.checkFromIndexSize(offset, Integer.BYTES, position), value);
   }
@@ -141,11 +137,6 @@ public final class BufferWriter {
     }
     target.putByte(offset, (int) remainingBits);
     position = offset + 1;
-  }
-
-  /** Writes {@code value} as a ZigZag-encoded varint. */
-  public void writeSignedVarlong(long value) {
-    writeVarlong(CodedOutputStream.encodeZigZag64(value));
   }
 
   public void writeBytes(byte[] source, int sourceOffset, int byteCount) {

@@ -36,7 +36,6 @@ class BufferCursorTest {
     ByteString bytes = message.toByteString();
     for (int index = 0; index < 100; index++) {
       writer.writeVarlong(value);
-      writer.writeSignedVarlong(value);
       writer.writeLong(value);
       writer.writeMessage(message);
       writer.writeBytes(bytes);
@@ -44,7 +43,6 @@ class BufferCursorTest {
     reader.reset(writer.getWritten());
     for (int index = 0; index < 100; index++) {
       assertThat(reader.readVarlong()).isEqualTo(value);
-      assertThat(reader.readSignedVarlong()).isEqualTo(value);
       assertThat(reader.readLong()).isEqualTo(value);
       assertThat(reader.readMessage(StringValue.parser(), bytes.size())).isEqualTo(message);
       assertThat(reader.readByteString(bytes.size())).isEqualTo(bytes);

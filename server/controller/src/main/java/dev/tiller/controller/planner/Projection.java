@@ -1,11 +1,8 @@
 package dev.tiller.controller.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tiller.controller.PlannerSettings;
 import dev.tiller.controller.wire.PlannedShard;
 import dev.tiller.controller.wire.ShardRecord;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.ArrayList;
@@ -93,12 +90,6 @@ final class Projection {
 
   Collection<ProjectedShard> getShards() {
     return shardsByStartKey.values();
-  }
-
-  Collection<ProjectedShard> getShardsOfQueue(int queueId) {
-    Long firstStartKey =
-        requireNonNull(shardsByStartKey.floorKey(RouteKeys.getQueueStart(queueId)));
-    return shardsByStartKey.subMap(firstStartKey, RouteKeys.getQueueEnd(queueId)).values();
   }
 
   /** Returns the standard deviation of a typical broker's load from one second to the next. */
