@@ -64,7 +64,7 @@ public final class BacklogHistory {
     return roundTripsMsByShardId.getOrDefault(shardId, 0L);
   }
 
-  /** Returns false if a {@link BacklogProbe} already runs for this shard and these queues. */
+  /** Returns false if a {@code BacklogProbe} already runs for this shard and these queues. */
   public boolean tryStartProbe(int shardId, List<Integer> queueIds) {
     return probedSources.add(new Source(shardId, queueIds));
   }

@@ -15,6 +15,7 @@ import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.client.proxy.spi.IdempotentMessage;
 import dev.tiller.client.proxy.spi.PurgeListener;
 import dev.tiller.client.proxy.spi.ResponseBudget;
+import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.transport.AddressResolver;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.LimitedNetwork;

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A validated, immutable copy of a {@link TimerChange}. */
 public record StagedTimer(long delayMs, MessageContent content, MessageOptions options) {
-  /** Copies a change on the application's thread, or throws {@link TillerException}. */
+  /** Copies a change on the application's thread, or throws {@code TillerException}. */
   public static StagedTimer copyOf(TimerChange change) {
     byte[] body = change.body();
     ByteString bytes = body == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(body);

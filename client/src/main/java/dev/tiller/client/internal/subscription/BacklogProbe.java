@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one report for the {@link BacklogHistory} from a shard whose ticket arrived after a receive
+ * Gets one report for the {@code BacklogHistory} from a shard whose ticket arrived after a receive
  * had ended. Otherwise a shard with a longer round trip would never report, and never get credit.
  * Its subscription has no credit and revokes nothing. Owned by the loop.
  */

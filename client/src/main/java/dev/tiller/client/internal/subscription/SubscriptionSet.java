@@ -296,7 +296,7 @@ public final class SubscriptionSet {
     return creditedShardCount;
   }
 
-  /** Returns whether the consumer is a receive, which uses the {@link BacklogHistory}. */
+  /** Returns whether the consumer is a receive, which uses the {@code BacklogHistory}. */
   boolean isPolling() {
     return polling;
   }

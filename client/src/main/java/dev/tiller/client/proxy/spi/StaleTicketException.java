@@ -1,6 +1,6 @@
 package dev.tiller.client.proxy.spi;
 
-/** Refuses, without any effect, a write that {@link ClientGroup#startWithTicket} started. */
+/** Refuses, without any effect, a write that {@code ClientGroup.startWithTicket} started. */
 public final class StaleTicketException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -220,7 +220,7 @@ public final class ControlAgent implements AutoCloseable {
 
   /**
    * Begins a graceful shutdown. The future completes once other brokers lead this broker's shards,
-   * or after {@link ControlSettings#brokerTimeoutMs}. The broker must keep serving until then.
+   * or after {@code ControlSettings.brokerTimeoutMs}. The broker must keep serving until then.
    */
   public CompletableFuture<Void> handOverLeadership() {
     CompletableFuture<Void> finished = new CompletableFuture<>();

@@ -10,7 +10,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a tail that has one range of route keys: a list of {@link Tables#TAIL} under the
+ * The part of a tail that has one range of route keys: a list of {@code Tables.TAIL} under the
  * start of that range. The rows above the cursor wait. A row at or below it has been admitted, and
  * is garbage unless its key's row refers to it.
  */
