@@ -1,5 +1,9 @@
 package dev.tiller.controller;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.util.stream.Collectors.toMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.ShardReport;
@@ -31,6 +35,25 @@ class GracefulStopTest {
 
     assertThat(handover).isDone();
     assertThat(ledShards).extracting(shard -> shard.leaderId).isNotEmpty().doesNotContain(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void brokersThatStopTogetherDoNotKeepExchangingALeadership(int stoppingCount) {
+    cluster.addBrokers(3);
+    formCluster(3);
+    Map<FakeShard, Long> initialTerms =
+        cluster.shards.values().stream().collect(toMap(shard -> shard, shard -> shard.term));
+
+    List<CompletableFuture<Void>> handovers =
+        cluster.brokers.subList(0, stoppingCount).stream()
+            .map(broker -> broker.agent.handOverLeadership())
+            .toList();
+    cluster.loop.advanceMs(2 * cluster.settings.brokerTimeoutMs());
+
+    assertThat(handovers).allMatch(CompletableFuture::isDone);
+    initialTerms.forEach(
+        (shard, term) -> assertThat(shard.term - term).isLessThanOrEqualTo(2L * stoppingCount));
   }
 
   @Test

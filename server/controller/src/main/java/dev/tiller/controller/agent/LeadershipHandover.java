@@ -1,5 +1,7 @@
 package dev.tiller.controller.agent;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.protocol.wire.ShardRoute;
 import java.util.Collections;
@@ -23,6 +25,10 @@ final class LeadershipHandover {
   private long nextStartMs = Long.MIN_VALUE;
   private final Set<Integer> startedShardIds = new HashSet<>();
   private final Map<Integer, Integer> targetIdsByShard = new HashMap<>();
+  private final Map<Integer, Long> transferTermsByShard = new HashMap<>();
+
+  /** By shard: the targets that returned its leadership, probably because they are stopping too. */
+  private final SetMultimap<Integer, Integer> returningIdsByShard = HashMultimap.create();
 
   LeadershipHandover(
       AgentContext context,
@@ -36,10 +42,11 @@ final class LeadershipHandover {
     deadlineMs = context.getLoop().getMonotonicMs() + context.getSettings().brokerTimeoutMs();
   }
 
-  /** Repeats until each shard that was led here has another leader, or the deadline passes. */
+  /** Repeats until each shard that was led here has another leader or no target left, or the deadline passes. */
   void transferLeaderships() {
     localView.pollReplicas(
         reports -> {
+          reports.forEach(this::recordReturnedLeadership);
           List<ReplicaReport> unfinished = reports.stream().filter(this::isUnfinished).toList();
           if (unfinished.isEmpty() || context.getLoop().getMonotonicMs() >= deadlineMs) {
             onFinished.run();
@@ -71,11 +78,19 @@ final class LeadershipHandover {
     return startedShardIds.contains(shardId);
   }
 
+  private void recordReturnedLeadership(ReplicaReport report) {
+    int shardId = report.getRoute().getShardId();
+    if (report.getLeading()
+        && report.getTerm() > transferTermsByShard.getOrDefault(shardId, Long.MAX_VALUE)) {
+      returningIdsByShard.put(shardId, targetIdsByShard.get(shardId));
+    }
+  }
+
   /** The successor may need this broker's vote, so stepping down does not finish a transfer. */
   private boolean isUnfinished(ReplicaReport report) {
     ShardRoute route = report.getRoute();
     return report.getLeading()
-        ? route.getReplicaIdsCount() > 1
+        ? route.getReplicaIdsCount() > 1 + returningIdsByShard.get(route.getShardId()).size()
         : route.getLeaderId() == 0 && targetIdsByShard.containsKey(route.getShardId());
   }
 
@@ -85,6 +100,7 @@ final class LeadershipHandover {
     List<Integer> followerIds =
         route.getReplicaIdsList().stream()
             .filter(id -> id != context.membership().getBrokerId())
+            .filter(id -> !returningIdsByShard.containsEntry(route.getShardId(), id))
             .filter(id -> !report.getLaggingFollowerIdsList().contains(id))
             .toList();
     Set<Integer> unelectableIds = unelectableIdsByShard.getOrDefault(route.getShardId(), Set.of());
@@ -110,6 +126,7 @@ final class LeadershipHandover {
               Comparator.comparingInt(id -> Collections.frequency(targetIdsByShard.values(), id)));
       targetIdsByShard.put(shardId, targetId);
     }
+    transferTermsByShard.put(shardId, report.getTerm());
     AgentEnvironment environment = context.environment();
     environment.runWhenComplete(
         environment.replicas().transferLeadership(shardId, targetId), started -> {});
