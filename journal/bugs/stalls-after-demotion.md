@@ -34,3 +34,11 @@ Seed 27101202 ended in the same state as 27300237, on a build that no longer exi
 
 The two remaining voters of seed 28009824 were both verified, so letting them elect a leader looks safe. It is not: the absent leader may have appended the next step, and would form
 a pair with a disk that is rolled back later. The model's `PAIR_OR_FULL_QUORUM` shows such a loss.
+
+## Seeds with a lasting fault each
+
+Four of the first five failures followed a lasting fault, which only one seed in five has. A temporary build gave every seed one and skipped the final drain.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 30310862 | A queue limited to 20 deliveries/s made 31 in 0.7 s | Two brokers stopped gracefully at once, and passed a leadership back and forth every 20 ms. Each new leader had a permit at once. | A handover drops a target that returns the leadership, and ends when none is left (`GracefulStopTest`). A leader's first permit takes one interval (`DeliveryRateTest`). |

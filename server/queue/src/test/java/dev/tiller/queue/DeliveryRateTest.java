@@ -107,8 +107,30 @@ class DeliveryRateTest {
   }
 
   @Test
+  void changesOfLeaderEarnNoPermits() {
+    setRate(10);
+    cluster.sendToKeys(DISPATCH, "k", 100, 0);
+
+    long startMs = cluster.loop.getMonotonicMs();
+    int deliveryCount = 0;
+    for (int index = 0; index < 20; index++) {
+      cluster.failOver(DISPATCH);
+      TestWorker worker = subscribeWorker(1);
+      cluster.loop.advanceMs(5);
+      deliveryCount += worker.drainMessages().size();
+    }
+
+    assertThat(cluster.loop.getMonotonicMs() - startMs).isLessThan(1000);
+    assertThat(deliveryCount).isLessThanOrEqualTo(11);
+    cluster.failOver(DISPATCH);
+    assertThat(countDeliveries(subscribeWorker(1), 2).get(1)).isBetween(9, 11);
+  }
+
+  @Test
   void removingTheLimitReleasesTheBacklog() {
     setRate(1);
+    // A leader's first permit takes one interval.
+    cluster.loop.advanceMs(1000);
     cluster.sendToKeys(DISPATCH, "k", 100, 0);
     TestWorker worker = subscribeWorker(1);
     assertThat(worker.drainMessages()).hasSize(1);

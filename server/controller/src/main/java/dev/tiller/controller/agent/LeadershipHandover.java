@@ -1,7 +1,7 @@
 package dev.tiller.controller.agent;
 
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.protocol.wire.ShardRoute;
 import java.util.Collections;
@@ -42,7 +42,10 @@ final class LeadershipHandover {
     deadlineMs = context.getLoop().getMonotonicMs() + context.getSettings().brokerTimeoutMs();
   }
 
-  /** Repeats until each shard that was led here has another leader or no target left, or the deadline passes. */
+  /**
+   * Repeats until each shard that was led here has another leader or no target left, or the
+   * deadline passes.
+   */
   void transferLeaderships() {
     localView.pollReplicas(
         reports -> {

@@ -59,12 +59,14 @@ final class DeliveryRateLimiter {
 
   private final ShardRuntime runtime;
   private final Consumer<QueueSubscribers> activator;
+  private final long leaderStartNanos;
   private final Int2ObjectMap<Permits> permitsByQueue = QueueMaps.createMap();
 
   /** {@code activator} is told when a queue that lacked a permit may have one. */
   DeliveryRateLimiter(ShardRuntime runtime, Consumer<QueueSubscribers> activator) {
     this.runtime = runtime;
     this.activator = activator;
+    leaderStartNanos = runtime.loop.getMonotonicNanos();
   }
 
   /**
@@ -178,7 +180,9 @@ final class DeliveryRateLimiter {
   private long reserveSlot(Permits permits, int count, int rate) {
     long earliestNanos =
         runtime.loop.getMonotonicNanos() - TimeUnit.MILLISECONDS.toNanos(TOLERANCE_MS);
-    long startNanos = Math.max(permits.reservedUntilNanos, earliestNanos);
+    // The previous leader may have used a permit just before this one started.
+    long firstSlotNanos = leaderStartNanos + TimeUnit.SECONDS.toNanos(1) / rate;
+    long startNanos = Math.max(permits.reservedUntilNanos, Math.max(earliestNanos, firstSlotNanos));
     permits.reservedUntilNanos = startNanos + TimeUnit.SECONDS.toNanos(count) / rate;
     return TimeUnit.NANOSECONDS.toMillis(startNanos);
   }
