@@ -1,7 +1,7 @@
 # Deleted fault tests
 
 A fault test may go only with the configuration that it tested, or be replaced by one as strict. Of the 1,944 test names of release 0.3 (ef950c09),
-111 were missing in fe372fd2. This audit compared names, so it does not cover a test that kept its name and changed its assertions.
+111 were missing in fe372fd2.
 
 | Tests | Subject | Finding | Action |
 |---|---|---|---|
@@ -20,3 +20,13 @@ A fault test may go only with the configuration that it tested, or be replaced b
 
 `RestoredOutboxTest` merges the histories that differed only in the deleted limits of 16 watermarks and 16 denials.
 Its tests are as strict about duplicates and false confirmations as the old ones, but accept a stopped shard where those required a delivery.
+
+## Tests that kept their names
+
+113 Java test methods had changed. The 18 that had lost an assertion or a number were read; changes to their shared fixtures were not. Three are weaker or different:
+
+| Test | Change | Reason |
+|---|---|---|
+| `HistoryConflictTest.conflictIsReportedAfterTheRestoredBrokersRestartAgain` | Lacks the cases of 34 and 70 restarts | The list of evicted vouches is deleted. |
+| `PlannerTest.balancesASkewedLoadAndThenStops` | Allows 120 rounds instead of 80 | It injects no fault. |
+| `CatchUpScenarioTest.replicaThatIsSlowerThanTheWritesCatchesUp` | A disk delay of 100 ms instead of 50 | It was expected to fail before and after. |
