@@ -9,7 +9,7 @@ waited for that, but counts and rankings did not.
 
 **Fix.** They wait for the shard's recovered commits, during the first 3 s after their recovery.
 
-**Still open.** If the destination is unavailable for longer, the commit counts as a lease until it returns. The source cannot know the true count: its rows are
+**What remains.** If the destination is unavailable for longer, the commit counts as a lease until it returns. The source cannot know the true count: its rows are
 the same whether or not the output was stored. Refusing instead would hide the counts of the shard's queues throughout another shard's outage.
 
 **Cost.** Counts can take 3 s longer after a failover.

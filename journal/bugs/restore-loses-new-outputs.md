@@ -41,7 +41,9 @@ not measured, and the Spin model has no restores.
 
 **Test.** `RestoredShardTest`, `HttpProducerTest.idOfAnEarlierOpenIsFencedEvenWithTheCurrentEpoch`.
 
-## Still open
+## What stayed open
+
+The repairs were [later deleted](rollbacks-stop-the-shard.md), and with them [these tests](../deleted-fault-tests.md).
 
 Data that the copies lack is lost. A restore of all replicas is outside the fault assumption of docs/guarantees.md.
 Three tests of `RestoredShardTest` and three of `RestoredOutboxTest` show the cases below, and are expected to fail.

@@ -72,7 +72,9 @@ After a restore, a query that spans a skipped queue also denies the stored fallb
 `storedPrepareTakesEffectOnceAfterRepeatedRestores`, `fallbackThatALostLeaderTransferredTakesEffectOnce` and
 `prepareThatWasDroppedAfterARestoreKeepsItsOutputAfterAnother`.
 
-## Still open
+## What stayed open
+
+The repairs were [later deleted](rollbacks-stop-the-shard.md), and with them [these tests](../deleted-fault-tests.md).
 
 **Outputs still arrive twice** if a later leader transferred the prepare's fallback and a later record of its issuer
 (`fallbackThatALostLeaderTransferredWithALaterRecordTakesEffectOnce`), or its issuer skipped a queue in every transfer from the prepare on.

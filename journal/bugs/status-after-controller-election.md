@@ -17,7 +17,7 @@ A broker that some shard's leader reports as a current follower is awaited for 3
 | One is dead, and the controller is handed over eight times, about 2 s apart | 2 requests failed after 8 s | None failed; at most 1.6 s |
 | The controller's leader is paused (3 runs) | 4.0-4.3 s | 2.7-2.9 s; only that broker was down |
 
-**Still open.** Elections less than 1.5 s apart for a request's whole timeout, beside a dead broker. A shorter wait would list running brokers as down
+**Open until c343a466.** Elections less than 1.5 s apart for a request's whole timeout, beside a dead broker. A shorter wait would list running brokers as down
 after a leader's pause. The command then shows each broker's own view.
 
-**Tests.** `BrokerFaultTest`. Its `answersBetweenElections1SecondApartWhileABrokerIsStopped` is expected to fail.
+**Tests.** `BrokerFaultTest`. Its `answersBetweenElections1SecondApartWhileABrokerIsStopped` was expected to fail until then.
