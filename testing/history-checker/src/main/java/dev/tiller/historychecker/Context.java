@@ -51,6 +51,9 @@ final class Context {
   /** True until the queues are drained. */
   volatile boolean consuming = true;
 
+  /** True once the upgrade's finalization has succeeded, or if there is no upgrade. */
+  volatile boolean finalized;
+
   /** True once the cluster has feature level 4, and its topic, quotas and limits. */
   volatile boolean featuresEnabled;
 
@@ -64,6 +67,7 @@ final class Context {
   Context(Config config, History history) throws IOException, GeneralSecurityException {
     this.config = config;
     this.history = history;
+    finalized = config.previousDistribution() == null;
     cluster = LocalCluster.createCluster(config, history);
     cluster.getBrokerIds().forEach(cluster::startBroker);
     rootToken =

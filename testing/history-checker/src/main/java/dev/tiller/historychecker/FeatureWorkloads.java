@@ -44,10 +44,9 @@ final class FeatureWorkloads {
    * them.
    */
   void enableFeatures() {
-    if (!waitUntil(
-            Integer.MAX_VALUE,
-            () -> !context.generating || admin.getClusterStatus(false).join().featureLevel() >= 4)
-        || !context.generating) {
+    // The status shows the new level before the finalization has returned.
+    waitUntil(Integer.MAX_VALUE, () -> !context.generating || context.finalized);
+    if (!context.generating) {
       return;
     }
     QueueOptions options = QueueOptions.DEFAULT;

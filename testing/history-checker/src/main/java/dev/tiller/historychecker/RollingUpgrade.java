@@ -10,12 +10,10 @@ import java.util.List;
 final class RollingUpgrade {
   private final Context context;
   private final Deque<Integer> remainingBrokers;
-  private boolean finalized;
 
   RollingUpgrade(Context context) {
     this.context = context;
     remainingBrokers = new ArrayDeque<>(context.cluster.getBrokerIds());
-    finalized = context.config.previousDistribution() == null;
   }
 
   /** Returns whether a step was due. It leaves an upgraded broker stopped. */
@@ -23,11 +21,11 @@ final class RollingUpgrade {
     int brokerCount = context.config.brokerCount();
     int stepNumber = brokerCount - remainingBrokers.size() + 1;
     long dueMicros = context.config.durationSeconds() * 500_000L * stepNumber / (brokerCount + 1);
-    if (finalized || context.history.getMicros() < dueMicros) {
+    if (context.finalized || context.history.getMicros() < dueMicros) {
       return false;
     }
     if (remainingBrokers.isEmpty()) {
-      finalized =
+      context.finalized =
           context
               .repeatCall("upgrade_finalize", event -> context.admin.upgradeCluster().join())
               .equals("OK");
