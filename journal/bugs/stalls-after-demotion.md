@@ -9,8 +9,9 @@ Three earlier seeds were also unexplained. Each was replayed on its own commit, 
 |---|---|---|---|
 | 29003757 on adf752cc | Five replicas had no working leader for 3 s | Two voters needed a snapshot, which the damaged leader could not read. It stepped down for an intact voter, but nobody campaigned for 1.1 s. It then won again, three times, because equal logs are ordered by ID. | It sends `TimeoutNow` to that voter, and does not campaign for 2 s. |
 | 27004671 on 61836076, 30000225 on fe372fd2 | A shard did not answer for 10 s after its leader was cut off | One follower lacked the leader's last entry. The other had checkpointed and released it in the 0.3 s before it detected the failure, so it had to send a snapshot, on which the quorum depended. | A follower retains what was committed in the election timeout before its last leader contact. |
+| 30040249 on c174dd94 | The controller's five replicas had no leader for 3 s, although three were healthy | For its first second, a leader takes every follower to be active. It removed a healthy voter on the strength of two that had never answered. | A removal counts only the followers that have flushed an entry of the term. |
 
-`SuccessionTest` fails without each fix. The seeds cannot confirm them, since a fix changes the run before the stall.
+`SuccessionTest` or `VoterReplacementTest` fails without each fix. The seeds cannot confirm them, since a fix changes the run before the stall.
 
 The second bug needs a `wal-retention-ms` below the time to detect a failure. These seeds drew 300 ms, and the default is 5 s, so the fix retains nothing more with default settings.
 Sending the followers the leader's lowest match index would also cover a voter that lags by more than a second, but needs a new field in every append request.
@@ -21,13 +22,14 @@ A learner is therefore promoted only once every voter that does not lag has reac
 
 ## Errors in the simulator
 
-A lasting fault requires progress, so it must be the only fault. Twice it began during a demotion, when a shard [needs both other voters](../voter-demotion.md).
-Both seeds demote after 0.4 s.
+A lasting fault requires progress, so it must be the only fault. Three times it began during a demotion, when a shard [needs both other voters](../voter-demotion.md).
+These seeds demote after 0.4 s.
 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 28008072 on ce97dcf8 | The controller did not answer for 60 s | The simulator waits for all promotions, but read the leader's uncommitted membership. It cut the leader off 8 ms after that entry was appended, and no follower had it. | The promotion must be committed, within the same 3 s. |
 | 28009824 on ce97dcf8 | A paused broker was not drained | A repeated frame of a fault that had ended was delayed by 1.3 s, and filled its link's buffer of 2,000 bytes. The leader began to demote the silent voter 6 ms before it was paused for good. | A lasting fault waits for delayed frames. |
+| 30006303 on fe372fd2 | A shard did not answer for 10 s | A response arrived 1 s late at a leader that received nothing else, so it demoted the other follower. | The same. |
 | 27300237 on 47166737 | A healthy voter stayed demoted | It refused connections, and with an incomplete log it sent no pre-vote. | 4a955ef0 had corrected the check. The seed passes with that change alone. |
 
 Seed 27101202 ended in the same state as 27300237, on a build that no longer exists.

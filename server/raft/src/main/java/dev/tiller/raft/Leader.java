@@ -236,7 +236,7 @@ final class Leader {
     Membership membership = log.getMembership();
     Membership remaining = Memberships.removeMember(membership, replicaId);
     return findReplicator(replicaId) != null
-        && hasQuorum(remaining, Replicator::isReplicating)
+        && hasQuorum(remaining, this::isReplicatingInTerm)
         && (Memberships.isLearner(membership, replicaId)
             || Memberships.isInReplacement(membership.getReplacement(), replicaId)
             || (endDemotion() && endReplacement()))
@@ -341,6 +341,11 @@ final class Leader {
       }
     }
     return quorum.isReached();
+  }
+
+  /** A new leader takes every member to be active, although it may never have answered. */
+  private boolean isReplicatingInTerm(Replicator replicator) {
+    return replicator.isReplicating() && replicator.getProgress().getMatchIndex() >= firstIndex;
   }
 
   /** Returns whether a member holds the membership and what was committed one to two ticks ago. */

@@ -42,6 +42,20 @@ class VoterReplacementTest {
   }
 
   @Test
+  void newLeaderRemovesNoVoterInFavourOfThoseThatHaveNotAnswered() {
+    TestCluster group = TestCluster.startWithLeader(5);
+    group.partitionNetwork(4, 5);
+    group.transferLeadership(2);
+
+    assertThat(group.getNode(2).removeMember(3)).isFalse();
+
+    group.commitEntry("x");
+    group.healNetwork();
+    group.removeMember(3);
+    assertThat(group.getNode(2).getMembership().getVotersList()).containsExactly(1, 2, 4, 5);
+  }
+
+  @Test
   void promotedVoterAndTheLeaderAreNoQuorum() {
     cluster.partitionNetwork(1, 4);
 
