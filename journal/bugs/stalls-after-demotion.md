@@ -22,15 +22,18 @@ A learner is therefore promoted only once every voter that does not lag has reac
 
 ## Errors in the simulator
 
-A lasting fault requires progress, so it must be the only fault. Three times it began during a demotion, when a shard [needs both other voters](../voter-demotion.md).
+A lasting fault requires progress, so it must be the only fault. Four times it began during a demotion, when a shard [needs both other voters](../voter-demotion.md).
 These seeds demote after 0.4 s.
 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 28008072 on ce97dcf8 | The controller did not answer for 60 s | The simulator waits for all promotions, but read the leader's uncommitted membership. It cut the leader off 8 ms after that entry was appended, and no follower had it. | The promotion must be committed, within the same 3 s. |
 | 28009824 on ce97dcf8 | A paused broker was not drained | A repeated frame of a fault that had ended was delayed by 1.3 s, and filled its link's buffer of 2,000 bytes. The leader began to demote the silent voter 6 ms before it was paused for good. | A lasting fault waits for delayed frames. |
-| 30006303 on fe372fd2 | A shard did not answer for 10 s | A response arrived 1 s late at a leader that received nothing else, so it demoted the other follower. | The same. |
+| 30006303 and 30006984 on fe372fd2 | A shard did not answer for 10 s | A response arrived late at a leader that received nothing else, so it demoted the other follower. | The same. |
 | 27300237 on 47166737 | A healthy voter stayed demoted | It refused connections, and with an incomplete log it sent no pre-vote. | 4a955ef0 had corrected the check. The seed passes with that change alone. |
+
+In seed 30045713 on c174dd94, three of five voters were healthy, but one of them had the uncommitted promotion of a sixth, and so needed four. The monitor excludes
+uncommitted memberships, but the status of a replica without a leader shows the applied one. It now also has the latest number of voters. Uncommitted removals still count as stalls, so seed 30040249 still fails on that commit.
 
 Seed 27101202 ended in the same state as 27300237, on a build that no longer exists.
 

@@ -206,7 +206,12 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         shard.term,
         shard.leaderId,
         new ReplicaStatus.Members(
-            shard.voterIds, shard.getLearnerIds(), shard.membershipIndex, true, 0),
+            shard.voterIds,
+            shard.getLearnerIds(),
+            shard.membershipIndex,
+            true,
+            0,
+            shard.voterIds.size()),
         !unverifiedShardIds.contains(shard.shardId),
         damagedShardIds.contains(shard.shardId),
         ReplicaStatus.Stall.NONE,

@@ -52,13 +52,16 @@ public record ReplicaStatus(
    * @param index increases with each change of one shard's committed membership
    * @param committed false while the change can still be undone by an election
    * @param demotedVoterId the voter without which this replica's log forms quorums, or 0
+   * @param latestVoterCount the number of voters with which this replica's log forms quorums.
+   *     Without a leader, {@code voterIds} has the applied ones instead.
    */
   public record Members(
       List<Integer> voterIds,
       List<Integer> learnerIds,
       long index,
       boolean committed,
-      int demotedVoterId) {}
+      int demotedVoterId,
+      int latestVoterCount) {}
 
   /** A voter that does not count towards an ordinary quorum. */
   public record AwaitedBroker(int brokerId, WaitReason reason) {}

@@ -3,6 +3,7 @@ package dev.tiller.simulator.fault;
 import com.google.common.collect.Sets;
 import dev.tiller.broker.Broker;
 import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.ReplicaStatus.Members;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
@@ -173,8 +174,18 @@ final class StallMonitor {
             group -> !group.isEmpty() && isMajority(group.get(0), group) && canElectLeader(group));
   }
 
+  /** An uncommitted promotion may have been committed elsewhere, so it enlarges the quorum. */
   private boolean canElectLeader(List<Replica> group) {
-    return group.stream().map(replica -> replica.status().membership()).distinct().count() == 1
+    List<Members> memberships =
+        group.stream().map(replica -> replica.status().membership()).toList();
+    Members first = memberships.get(0);
+    return memberships.stream()
+            .allMatch(
+                members ->
+                    members.index() == first.index()
+                        && members.voterIds().equals(first.voterIds())
+                        && members.demotedVoterId() == first.demotedVoterId()
+                        && 2 * group.size() > members.latestVoterCount())
         && areAllConnected(group);
   }
 
