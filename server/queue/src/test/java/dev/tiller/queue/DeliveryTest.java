@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
@@ -95,6 +96,46 @@ class DeliveryTest {
     worker.addCredit(1);
 
     assertThat(worker.drainMessages()).containsExactly("d1", "a1", "d2", "a2", "d3");
+  }
+
+  @Test
+  void muchOlderBacklogGetsTwoOfThreeGrantsBesideOneOtherQueue() {
+    cluster.sendMessages(DISPATCH, "", "d1", "d2", "d3", "d4", "d5", "d6");
+    cluster.loop.advanceMs(2000);
+    cluster.sendMessages(AUDIT, "", "a1", "a2", "a3");
+    TestWorker worker =
+        cluster.subscribeWorker(Subscribe.newBuilder().addQueueIds(DISPATCH).addQueueIds(AUDIT));
+
+    worker.addCredit(1);
+
+    assertThat(worker.drainMessages())
+        .containsExactly("d1", "d2", "a1", "d3", "d4", "a2", "d5", "d6", "a3");
+  }
+
+  /** Round robin would move the whole backlog into the busier queue, whose wait would be 8.3 s. */
+  @Test
+  void laggingWorkerKeepsTheAgesOfItsQueuesClose() {
+    int lagMs = 5000;
+    int stepMs = 100;
+    TestWorker worker =
+        cluster.subscribeWorker(Subscribe.newBuilder().addQueueIds(DISPATCH).addQueueIds(AUDIT));
+    long maxWaitMs = 0;
+    for (int elapsedMs = 0; elapsedMs < 10 * lagMs; elapsedMs += stepMs) {
+      long nowMs = cluster.loop.getMonotonicMs();
+      String body = Long.toString(nowMs);
+      cluster.sendMessages(DISPATCH, "", body, body, body);
+      cluster.sendMessages(AUDIT, "", body, body);
+      if (elapsedMs >= lagMs) {
+        worker.addCredit(5);
+      }
+      for (Grant grant : worker.takeGrants()) {
+        maxWaitMs = Math.max(maxWaitMs, nowMs - Long.parseLong(getBodies(List.of(grant)).get(0)));
+        worker.commit(grant);
+      }
+      cluster.loop.advanceMs(stepMs);
+    }
+
+    assertThat(maxWaitMs).isBetween((long) lagMs, lagMs * 5L / 4);
   }
 
   @Test

@@ -160,10 +160,9 @@ final class Dispatcher {
       return;
     }
     while (!subscription.waitingAttachments.isEmpty()) {
-      Attachment attachment = subscription.waitingAttachments.first();
+      Attachment attachment = subscription.queueSelector.selectNext(runtime.loop.getWallClockMs());
       if (canStartGrant(attachment.subscribers)
           && rateLimiter.tryTakePermit(attachment.subscribers)) {
-        subscription.waitingAttachments.addAndMoveToLast(attachment);
         startGrant(attachment);
         enqueueSubscription(subscription);
         return;

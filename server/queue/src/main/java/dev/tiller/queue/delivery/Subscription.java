@@ -34,6 +34,8 @@ final class Subscription {
   final ReferenceLinkedOpenHashSet<Attachment> waitingAttachments =
       new ReferenceLinkedOpenHashSet<>(1);
 
+  final QueueSelector queueSelector = new QueueSelector(waitingAttachments);
+
   /** The queues of the request that were already deleted. The final response reports them. */
   List<Integer> skippedQueueIds = List.of();
 
