@@ -160,6 +160,30 @@ class FlowControlTest {
   }
 
   @Test
+  void amplifyingQueueDelaysItsGrantsInsteadOfItsCommitsEvenAfterAPause() {
+    TestWorker worker = commitOutputs(300, 300);
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+
+    worker.addCredit(5);
+    RecordingCall commit = worker.commit(worker.takeOnlyGrant(), createOutputs(300));
+
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    assertThat(worker.takeGrants()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 300", "300, 1, 300", "300, 300, 1"})
+  void grantsPayNoExcessUnlessTheLastTwoCommitsAmplified(
+      int firstCount, int secondCount, int thirdCount) {
+    TestWorker worker = commitOutputs(firstCount, secondCount, thirdCount);
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+
+    worker.addCredit(5);
+
+    assertThat(worker.takeGrants()).hasSize(5);
+  }
+
+  @Test
   void saturatedLoopAdmitsSendsToAQueueWithoutWorkers() {
     cluster.loop.setPollDelayMs(5);
 
@@ -213,6 +237,18 @@ class FlowControlTest {
     cluster.getShard(BILLING).store.setWritePressure(0.55);
 
     assertThat(measureSendsPerCommit(1000, createOutputs(1))).isGreaterThan(1.5);
+  }
+
+  /** Makes one commit for each element, and returns a worker without credit beside ready keys. */
+  private TestWorker commitOutputs(int... outputCounts) {
+    cluster.sendToKeys(DISPATCH, "k", 10, 0);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 0);
+    for (int outputCount : outputCounts) {
+      worker.addCredit(1);
+      worker.commit(worker.takeOnlyGrant(), createOutputs(outputCount));
+      cluster.loop.advanceMs(3000);
+    }
+    return worker;
   }
 
   private void createTail(long ageMs) {

@@ -95,7 +95,7 @@ public final class RunLoader {
     run.state = states.getFoundState();
     chargeMemory(
         run, count * getMessageBytes(entry) + (run.state == null ? 0 : run.state.getLength()));
-    chargeFlow(entry, count);
+    chargeGrant(entry, count);
     return run;
   }
 
@@ -147,7 +147,7 @@ public final class RunLoader {
     } else {
       readMessages(entry, count, stateRead, onRead);
     }
-    chargeFlow(entry, count);
+    chargeGrant(entry, count);
   }
 
   /**
@@ -276,8 +276,9 @@ public final class RunLoader {
     return count;
   }
 
-  private void chargeFlow(KeyEntry entry, int messageCount) {
-    chargeFlow(entry, messageCount, (long) messageCount * entry.getMaxMessageBytes());
+  private void chargeGrant(KeyEntry entry, int messageCount) {
+    long byteCount = (long) messageCount * entry.getMaxMessageBytes();
+    runtime.flows.chargeGrant(entry.queue.queueId, WorkCost.computeCost(messageCount, byteCount));
   }
 
   private void chargeFlow(KeyEntry entry, int messageCount, long byteCount) {

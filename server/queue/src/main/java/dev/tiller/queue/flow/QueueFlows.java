@@ -16,6 +16,12 @@ final class QueueFlows {
   /** Write pressure slows ordinary deliveries only once it has nearly stopped the sends. */
   private static final double DELIVERY_PRESSURE_OFFSET = 0.5;
 
+  /**
+   * The most that the outputs' pressure slows amplifying commits: to about 1,300 small outputs per
+   * second. At a pressure of 1, a commit of 200 outputs would stop its queue for 0.8 s.
+   */
+  private static final double MAX_AMPLIFYING_OUTPUT_PRESSURE = 0.8;
+
   /** Lets a queue with a standing backlog store two messages for each that it delivers. */
   private static final int STANDING_QUOTA_FACTOR = 3;
 
@@ -33,6 +39,8 @@ final class QueueFlows {
 
   /** The debt of the arrivals that this queue's outputs become. */
   final MeanPressure outputPressure;
+
+  final Prepayments prepayments = new Prepayments();
 
   private final RowStore store;
 
@@ -79,6 +87,7 @@ final class QueueFlows {
   }
 
   void onTick() {
+    prepayments.onTick();
     hasStandingBacklog = backlog != null && backlog.isStanding();
   }
 
@@ -88,6 +97,7 @@ final class QueueFlows {
         && arrivals.isIdle()
         && deliveries.isIdle()
         && !isWaitingForBroker()
+        && !prepayments.isActive()
         && remotePressure.getPressure() == 0
         && outputPressure.getPressure() == 0;
   }
@@ -111,9 +121,9 @@ final class QueueFlows {
         : Double.POSITIVE_INFINITY;
   }
 
-  /** Beside a standing backlog, deliveries and sends are limited alike. */
+  /** Beside a standing backlog, ordinary deliveries and sends are limited alike. */
   private TokenBucket.Role getDeliveryRole() {
-    return hasStandingBacklog ? TokenBucket.Role.ADMITTING : TokenBucket.Role.FINISHING;
+    return hasStandingBacklog && !amplifying ? TokenBucket.Role.ADMITTING : TokenBucket.Role.FINISHING;
   }
 
   private double getDeliveryPressure() {
@@ -121,7 +131,11 @@ final class QueueFlows {
     if (writePressure > 0 && !amplifying && !hasStandingBacklog) {
       writePressure -= DELIVERY_PRESSURE_OFFSET;
     }
-    return Math.max(writePressure, DESTINATION_GAIN * outputPressure.getPressure());
+    double destinationPressure = DESTINATION_GAIN * outputPressure.getPressure();
+    if (amplifying) {
+      destinationPressure = Math.min(destinationPressure, MAX_AMPLIFYING_OUTPUT_PRESSURE);
+    }
+    return Math.max(writePressure, destinationPressure);
   }
 
   /** A send behind a standing backlog adds nothing to the current load of the outputs. */

@@ -62,9 +62,29 @@ public final class ShardFlows {
     return leaseNanos < LOOP_DELAYS_PER_LEASE * scheduler.getSaturationDelayNanos();
   }
 
-  /** Makes the write pressure slow a queue's deliveries in full, until the queue is idle. */
-  public void onAmplifyingCommit(int queueId) {
-    getFlows(queueId).amplifying = true;
+  /** Charges a grant's {@code costBytes}, and the expected excess of its commit. */
+  public void chargeGrant(int queueId, long costBytes) {
+    QueueFlows flows = getFlows(queueId);
+    flows.deliveries.chargeCost(costBytes + flows.prepayments.prepayCommit());
+  }
+
+  /** Charges a commit that costs at most a little more than its grant. */
+  public void chargeOrdinaryCommit(int queueId, long excessBytes) {
+    QueueFlows flows = getFlows(queueId);
+    flows.prepayments.reset();
+    if (excessBytes > 0) {
+      flows.deliveries.chargeCost(excessBytes);
+    }
+  }
+
+  /**
+   * Makes the write pressure slow a queue's deliveries in full, until the queue is idle. Returns
+   * the part of {@code excessBytes} that no grant has paid, which the caller must charge.
+   */
+  public long settleAmplifyingCommit(int queueId, long excessBytes) {
+    QueueFlows flows = getFlows(queueId);
+    flows.amplifying = true;
+    return flows.prepayments.settleCommit(excessBytes);
   }
 
   /** Charges the local outputs of a commit, and passes the pressure of all to its queue. */
