@@ -15,9 +15,15 @@ record LiveReferencePolicy(OpenStorage storage, DiskMonitor disk, long bufferByt
   /** Small write buffers lower that size, so that they hold this many copies. */
   private static final int MIN_COPY_COUNT = 256;
 
+  /** Otherwise one slow queue would keep every segment that the other queues fill. */
   @Override
-  public void onValuesReferenced(long sizeBytes) {
-    storage.getWal().recordReferencedBytes(sizeBytes);
+  public boolean isLogDense() {
+    return storage.getWal().isDense();
+  }
+
+  @Override
+  public void recordValueBytes(long sizeBytes) {
+    storage.getWal().recordValueBytes(sizeBytes);
   }
 
   /** A damaged store is not swept, so its references would keep every segment. */

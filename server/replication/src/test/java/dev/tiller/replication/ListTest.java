@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,32 @@ class ListTest {
   private final TestCluster cluster = new TestCluster(1, 3, 3);
   private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
   private final TestBroker follower = cluster.getBroker(2);
+
+  /** Otherwise the first values of each test would be copied. */
+  @BeforeEach
+  void makeLogsDense() {
+    cluster.listBrokers().forEach(broker -> broker.getWal().recordValueBytes(4 * VALUE_BYTES));
+  }
+
+  @Test
+  void rareValuesKeepNoSegmentAndFrequentOnesAreReferencedAgain() {
+    List<Row> rareRows = ROWS.subList(0, 5);
+    for (Row row : rareRows) {
+      overwriteReleasedSegments();
+      insertRows(List.of(row));
+    }
+    cluster.awaitCheckpoints();
+    assertThat(countStoredBytes(follower)).isGreaterThan(rareRows.size() * VALUE_BYTES);
+    overwriteReleasedSegments();
+    assertThat(follower.getMetric("wal.archived.bytes")).isZero();
+    assertThat(follower.getMetric("wal.copied.bytes")).isZero();
+
+    insertRows(ROWS.subList(rareRows.size(), ROWS.size()));
+    cluster.awaitCheckpoints();
+
+    assertThat(countStoredBytes(follower)).isLessThan(ROWS.size() * VALUE_BYTES / 6);
+    assertThat(scanRows()).isEqualTo(ROWS);
+  }
 
   @Test
   void valuesAreWrittenOnceAndSurviveRestarts() {

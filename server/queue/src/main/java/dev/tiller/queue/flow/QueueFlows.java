@@ -123,7 +123,9 @@ final class QueueFlows {
 
   /** Beside a standing backlog, ordinary deliveries and sends are limited alike. */
   private TokenBucket.Role getDeliveryRole() {
-    return hasStandingBacklog && !amplifying ? TokenBucket.Role.ADMITTING : TokenBucket.Role.FINISHING;
+    return hasStandingBacklog && !amplifying
+        ? TokenBucket.Role.ADMITTING
+        : TokenBucket.Role.FINISHING;
   }
 
   private double getDeliveryPressure() {

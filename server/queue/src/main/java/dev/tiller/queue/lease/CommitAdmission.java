@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Charges a queue for what its commits cost beyond their grants. A grant pays for a commit as large
- * as its messages, and for the excess of its queue's recent commits. Only a commit that
- * costs much more can wait. It then goes before its queue's next grants.
+ * as its messages, and for the excess of its queue's recent commits. Only a commit that costs much
+ * more can wait. It then goes before its queue's next grants.
  */
 final class CommitAdmission {
   /** Keeps the wait well below a client's request timeout. */
@@ -41,7 +41,8 @@ final class CommitAdmission {
       return;
     }
     long excessBytes =
-        runtime.flows.settleAmplifyingCommit(entry.queue.queueId, computeExcessBytes(entry, commit));
+        runtime.flows.settleAmplifyingCommit(
+            entry.queue.queueId, computeExcessBytes(entry, commit));
     TokenBucket flow = runtime.flows.getDeliveryFlow(entry.queue.queueId);
     long maxWaitMs = Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.lease()) / 2);
     if (excessBytes <= runtime.sizes.smallSendBytes() || flow.isOpen() || maxWaitMs <= 0) {

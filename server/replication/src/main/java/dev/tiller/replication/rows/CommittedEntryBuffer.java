@@ -91,16 +91,17 @@ public final class CommittedEntryBuffer {
 
   private void applyListMutations(SharedBuffer payload, PayloadLocation location) {
     ReferencePolicy policy = memory.getReferencePolicy();
-    int minReferencedBytes = policy.getMinValueBytes();
-    long referencedBytes = 0;
+    int minValueBytes = policy.getMinValueBytes();
+    int minReferencedBytes = policy.isLogDense() ? minValueBytes : Integer.MAX_VALUE;
+    long largeValueBytes = 0;
     for (decoder.reset(payload); decoder.readMutation(); ) {
       if (decoder.isListMutation()) {
         buffers.applyListMutation(decoder, location, minReferencedBytes);
         int valueBytes = decoder.getValueLength();
-        referencedBytes += valueBytes >= minReferencedBytes ? valueBytes : 0;
+        largeValueBytes += valueBytes >= minValueBytes ? valueBytes : 0;
       }
     }
-    policy.onValuesReferenced(referencedBytes);
+    policy.recordValueBytes(largeValueBytes);
     buffers.reportGrowth();
   }
 

@@ -8,6 +8,11 @@ public interface ReferencePolicy {
   /** Returns the size below which a value is copied. */
   int getMinValueBytes();
 
-  /** Receives the size of the values of an entry that stay in the WAL. */
-  default void onValuesReferenced(long sizeBytes) {}
+  /** Returns whether larger values are now frequent enough to stay in the WAL. */
+  default boolean isLogDense() {
+    return true;
+  }
+
+  /** Receives the size of an entry's values of at least {@link #getMinValueBytes}. */
+  default void recordValueBytes(long sizeBytes) {}
 }

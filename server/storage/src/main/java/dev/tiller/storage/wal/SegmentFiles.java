@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +35,11 @@ final class SegmentFiles implements AutoCloseable {
   /** A backlog has 16 segments per GiB, and needs only those open that are being read. */
   static final int MAX_OPEN_ARCHIVED_FILES = 128;
 
-  /** The page cache costs CPU time, so one part in this many of the log must be read again. */
-  private static final int MIN_CACHED_DIVISOR = 16;
+  /** The log is dense while list values are about one part in this many of its recent bytes. */
+  private static final int DENSE_DIVISOR = 8;
+
+  /** The count of recent values loses one part in this many with each segment. */
+  private static final int DECAY_DIVISOR = 4;
 
   private final FileSystem fileSystem;
   private final Map<Long, BlockFile> filesById = new ConcurrentHashMap<>();
@@ -50,8 +53,8 @@ final class SegmentFiles implements AutoCloseable {
   private final Set<Long> cachedFileIds = new HashSet<>();
   private boolean isClosed;
 
-  /** The bytes that have been referred to since the writer entered its segment. */
-  private final LongAdder referencedBytes = new LongAdder();
+  private final AtomicLong recentValueBytes = new AtomicLong();
+  private volatile long minDenseBytes;
 
   private SegmentFiles(
       FileSystem fileSystem, Manifest manifest, boolean foundManifest, List<String> segmentNames) {
@@ -170,8 +173,12 @@ final class SegmentFiles implements AutoCloseable {
     return file;
   }
 
-  void recordReferencedBytes(long sizeBytes) {
-    referencedBytes.add(sizeBytes);
+  void recordValueBytes(long sizeBytes) {
+    recentValueBytes.addAndGet(sizeBytes);
+  }
+
+  boolean isDense() {
+    return recentValueBytes.get() >= minDenseBytes;
   }
 
   /**
@@ -179,7 +186,9 @@ final class SegmentFiles implements AutoCloseable {
    * cached access to the same data are not reliably coherent, so the choice lasts for all writes.
    */
   private synchronized void selectAccessMode(Segment segment) throws IOException {
-    boolean isCached = referencedBytes.sumThenReset() >= segment.sizeBytes() / MIN_CACHED_DIVISOR;
+    minDenseBytes = (DECAY_DIVISOR - 1L) * segment.sizeBytes() / DENSE_DIVISOR;
+    boolean isCached = isDense();
+    recentValueBytes.updateAndGet(sizeBytes -> sizeBytes - sizeBytes / DECAY_DIVISOR);
     if (!isClosed && isCached != cachedFileIds.contains(segment.fileId())) {
       closeFile(segment);
       if (isCached) {

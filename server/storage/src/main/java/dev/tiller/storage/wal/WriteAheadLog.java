@@ -177,9 +177,17 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     return allocator.getReferences();
   }
 
-  /** Counts bytes that will be read again. While they are many, the log uses the page cache. */
-  public void recordReferencedBytes(long sizeBytes) {
-    files.recordReferencedBytes(sizeBytes);
+  /** Counts bytes of recent records that could stay in the log, to be read again. */
+  public void recordValueBytes(long sizeBytes) {
+    files.recordValueBytes(sizeBytes);
+  }
+
+  /**
+   * Returns whether those bytes are about an eighth of the last few segments, or more. Only then
+   * are they worth keeping their segments, and the CPU time of the page cache.
+   */
+  public boolean isDense() {
+    return files.isDense();
   }
 
   /** Raises {@link WalSettings#maxSpareBytes}, for a log whose segments are freed in bursts. */

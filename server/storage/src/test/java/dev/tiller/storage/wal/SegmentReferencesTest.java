@@ -134,7 +134,7 @@ class SegmentReferencesTest {
     long position = 0;
     for (int index = 0; index < 100; index++) {
       position = fixture.appendDurableRecord(200);
-      fixture.log.recordReferencedBytes(200);
+      fixture.log.recordValueBytes(200);
     }
     assertThat(isCached(position)).isTrue();
 
