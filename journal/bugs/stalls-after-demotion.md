@@ -35,6 +35,8 @@ These seeds demote after 0.4 s.
 In seed 30045713 on c174dd94, three of five voters were healthy, but one of them had the uncommitted promotion of a sixth, and so needed four. The monitor excludes
 uncommitted memberships, but the status of a replica without a leader shows the applied one. It now also has the latest number of voters. Uncommitted removals still count as stalls, so seed 30040249 still fails on that commit.
 
+In seed 30050343 on c174dd94, the monitor counted a broker that refused connections as connected, while the third voter was rightly waiting for its snapshot.
+
 Seed 27101202 ended in the same state as 27300237, on a build that no longer exists.
 
 The two remaining voters of seed 28009824 were both verified, so letting them elect a leader looks safe. It is not: the absent leader may have appended the next step, and would form

@@ -142,7 +142,7 @@ final class StallMonitor {
               List<Replica> voters =
                   replicas.stream()
                       .filter(replica -> membership.voterIds().contains(replica.brokerId()))
-                      .filter(replica -> isHealthy(replica) && acceptsConnections(replica))
+                      .filter(this::isHealthy)
                       .toList();
               return voters.size() == membership.voterIds().size() && areAllConnected(voters);
             });
@@ -217,7 +217,9 @@ final class StallMonitor {
   private boolean areConnected(Replica first, Replica second) {
     String firstHost = first.machine().getProcess().getHost();
     String secondHost = second.machine().getProcess().getHost();
-    return !cluster.getNetwork().isPathBlocked(firstHost, secondHost)
+    return acceptsConnections(first)
+        && acceptsConnections(second)
+        && !cluster.getNetwork().isPathBlocked(firstHost, secondHost)
         && !cluster.getNetwork().isPathBlocked(secondHost, firstHost);
   }
 }
