@@ -49,3 +49,9 @@ Four of the first five failures followed a lasting fault, which only one seed in
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 30310862 | A queue limited to 20 deliveries/s made 31 in 0.7 s | Two brokers stopped gracefully at once, and passed a leadership back and forth every 20 ms. Each new leader had a permit at once. | A handover drops a target that returns the leadership, and ends when none is left (`GracefulStopTest`). A leader's first permit takes one interval (`DeliveryRateTest`). |
+| 30331865 on a5497ffe | No commit for 3 s after a leader was cut off | The only other voter lagged by 104 entries. The link to it carried about 55 KB/s, most of it for shards that were available. | Open |
+| 30332459 on a5497ffe | The same | That voter lagged by 84 entries, beyond the retained log. Its snapshot took 4 s, with two chunks of 256 bytes per round trip of 120 ms. | Open |
+
+A commit needs a second copy of the whole log, so such a stall grows with the lag, and no fixed bound holds. A lasting partition allows it 60 s, but the monitor's 3 s apply too, and were not relaxed.
+Giving an unavailable shard priority on its link would shorten the first case, and was not built. Only [slowing a shard to its slowest voter](../snapshots.md#a-replica-that-is-slower-than-its-shard) would bound the lag.
+`CatchUpScenarioTest` has a test that is expected to fail.

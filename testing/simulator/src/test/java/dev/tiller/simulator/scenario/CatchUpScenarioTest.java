@@ -72,6 +72,27 @@ class CatchUpScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The successor commits nothing until the only other voter has caught up",
+      withExceptions = AssertionFailedError.class)
+  void shardServesWithinThreeSecondsIfItsLeaderFailsWhileAFollowerLags() {
+    Pipeline pipeline = createPipelinesWithRetention(8192).findFirst().orElseThrow();
+    Producer producer = storeStates(pipeline);
+    List<SimulatedBroker> replicas = pipeline.listReplicas(INPUT);
+    replicas.get(2).getProcess().pauseForMs(5000);
+    sendMessages(pipeline, producer, 5000 / SEND_INTERVAL_MS);
+
+    replicas.get(0).crashProcess(true);
+    CompletableFuture<?> send = producer.send(Pipeline.createMessage("key0", "x"));
+    pipeline.runForMs(3000);
+    boolean isSavedInTime = send.isDone();
+
+    // The shard does resume without the leader.
+    pipeline.awaitResult(send);
+    assertThat(isSavedInTime).as("the send is saved within 3 s").isTrue();
+  }
+
+  @Test
   void slowReplicaDelaysNoSendAndIsNamedInTheStatus() {
     Pipeline pipeline = createPipelines().findFirst().orElseThrow();
     Producer producer = storeStates(pipeline);
