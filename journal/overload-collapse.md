@@ -102,6 +102,40 @@ They were switched separately between steps of 8 s at 220,000 commits/s, in one 
 
 Pinning makes checkpoints half as long again, so the log is longer. That may be why the build that had it collapsed earlier.
 
+## Other loads
+
+**Each figure is one run** of a5497ffe on an idle machine, and verified all effects. The variants and the low rate ran both builds at the same time, on separate cores.
+
+| Case | Result | ef950c09 | Target |
+|---|---|---|---|
+| `overload-recovery --scale 0.5` | **76% of a peak of 240,000,** at 52 µs and 7.3 KB. No backlog remained at the brokers. | | 90% |
+| `freight-peak.json`, five brokers on one disk, 10 s | 60,000 commits/s at p99 52 ms and 194 µs | | 100 µs |
+| Three times that rate | **It collapses to 65,000,** at 15.7 KB and p99 11 s. | | p99 150 ms |
+| 2,000 sends/s after 14 s: p50, p99 | 5.7, 26 ms | 5.4, 20 ms | p99 7 ms |
+| A cold start at 80,000 commits/s: seconds in which over 1% took 100 ms | **9** | 6 | 2 |
+| Brokers of 4 and of 6 cores on tmpfs, 460,000 offered | 300,000 and 357,000, which is 1.19 times | | 1.35 times |
+
+`overload-recovery` declares no rates and splits its queues under load. Its commits cost a quarter more CPU time than those above; we did not find out why. The collapse of `freight-peak.json` was not traced, and no earlier build ran it
+on that machine, so **the later start of tails is not excluded as a cause.** Quiet queues beside a flood were not measured.
+
+| Variant at its own rate, on tmpfs, 6 s | p99, ms: ef950c09 | a5497ffe | CPU per commit, µs: ef950c09 | a5497ffe |
+|---|---|---|---|---|
+| `fan-out` | 26 | 23 | 152 | 161 |
+| `large-payloads` | 17 | 16 | 2,968 | 3,077 |
+| `many-queues` | 25 | 23 | 172 | 169 |
+| `named-producers` | 30 | 24 | 168 | 171 |
+| `one-queue` | 22 | 21 | 157 | 159 |
+| `same-key` | 17 | 18 | 162 | 164 |
+| `small-payloads` | 16 | 14 | 149 | 145 |
+
+Their peaks were not measured. Four of them report 2.7 to 3.9 KB more disk writes per commit, probably the zero-filling of a young log, which ef950c09 does not count.
+
+Single unverified runs on a loaded machine checked two more cases:
+
+- `freight-lag.json` at 60,000 commits/s on tmpfs put 58,000 messages/s into tails with and without the change, and wrote the same log.
+- **Brokers with 1 GiB of heap collapse without any tail,** to 87-91 thousand commits/s with the change, 100-111 without it, and 84-89 with ef950c09. One run held 139,000 before. Entries leave memory early, so
+  checkpoints write 3 KB per commit. The pressure from held entries removed those writes, but reached only 101-109 thousand. The machine's load was not constant, so a cost of the change is neither shown nor excluded.
+
 ## What stands in the way
 
 - Both the cores and the disk are within 15% of their limits at the peak, and the profile has no Java method above 2%.
