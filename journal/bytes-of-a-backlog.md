@@ -61,7 +61,7 @@ decides for all: workers share their turns equally among queues, so some were 16
 
 **A longer run did not confirm that guess.** On a shared machine, the load rose to 55,000 sends/s in 70 s and stayed there for 60 s. It reached 47,000 sends/s and 83,000 commits/s, at 68 µs and 10.2 KB.
 The data of the three brokers grew throughout, to 39 GB, and the slowest 1% of the messages took 58 s instead of 20. Probably the oldest queues kept every segment, the log then needed new blocks, and the slow disk
-aged those queues further. A run in which the log stops growing has not been observed on a disk. Copying the oldest queues' values earlier, or serving them first, is untried.
+aged those queues further. A run in which the log stops growing has not been observed on a disk. Copying the oldest queues' values earlier, or serving them first, [was tried later](size-of-the-log.md), and the disk was no faster.
 
 ## Options that were not built
 

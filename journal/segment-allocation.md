@@ -47,3 +47,5 @@ the host's allocation of disk blocks from its allocation of the memory that cach
 
 [The earlier explanation](values-in-the-log.md#the-disks-limits), a host cache of 8-9 GB, was wrong or holds only for other hosts. Following it, a change deleted the extra spare segments
 to keep the ring small. This measurement showed the opposite, and it was dropped: a deleted segment returns as new blocks.
+
+**A later run contradicts this section:** on another host, [overwriting 12 or 24 GB was slow too](size-of-the-log.md#the-disks-limit-depends-on-the-size-of-the-logs).
