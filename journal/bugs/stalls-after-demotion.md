@@ -55,3 +55,11 @@ Four of the first five failures followed a lasting fault, which only one seed in
 A commit needs a second copy of the whole log, so such a stall grows with the lag, and no fixed bound holds. A lasting partition allows it 60 s, but the monitor's 3 s apply too, and were not relaxed.
 Giving an unavailable shard priority on its link would shorten the first case, and was not built. Only [slowing a shard to its slowest voter](../snapshots.md#a-replica-that-is-slower-than-its-shard) would bound the lag.
 `CatchUpScenarioTest` has a test that is expected to fail.
+
+## Seeds on the release's code
+
+These ran on 90eb82f9, after which the broker did not change.
+
+| Seed | Symptom | Cause | State |
+|---|---|---|---|
+| 31050304 | No leader for 3 s | A slow broker won the votes, but did not flush its term in time. It skipped its own next election, but campaigned against a candidate with a shorter log, and won the votes again by its ID. | Open. `suspend-slow-candidate.patch` passes the test in `ElectionTest` and 1,000 seeds of `RaftSimulationTest`, but came too late for the 20,000 seeds that a change of elections needs. |

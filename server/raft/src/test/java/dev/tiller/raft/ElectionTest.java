@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** All durations are simulated time. */
 class ElectionTest {
@@ -75,6 +77,28 @@ class ElectionTest {
 
       assertThat(group.findLeader()).as("seed %d", seed).isPresent();
       assertThat(group.getNode(1).getTerm()).isGreaterThan(term);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It skips only the election that its own timer would start",
+      withExceptions = AssertionFailedError.class)
+  void candidateThatCannotFlushItsTermDoesNotCampaignAgainstAShorterLog() {
+    for (long seed = 1; seed <= 40; seed++) {
+      TestCluster group = TestCluster.startWithLeader(3, RaftSettings.DEFAULTS, seed);
+      group.transferLeadership(3);
+      group.dropFilter = envelope -> envelope.involves(2) && envelope.hasEntries();
+      group.commitEntry("x");
+      group.advanceTime(TICK_MS);
+      group.getReplica(1).setDiskStalled(true);
+      assertThat(group.getNode(3).transferLeadership(1)).isTrue();
+      group.waitUntil(() -> group.getNode(3).getRole() != Role.LEADER);
+      group.healNetwork();
+
+      group.advanceTime(17 * TICK_MS);
+
+      assertThat(group.findLeader().isPresent()).as("seed %d has a leader", seed).isTrue();
     }
   }
 
