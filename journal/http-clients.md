@@ -83,3 +83,36 @@ brokers compile this path.
 
 A loop of raw socket calls is no faster than the library: 357 a second on tmpfs. Its fastest 1% took 1.0 ms, the median 2.2 ms and the slowest 1% over 10 ms. A message passes through about twelve
 thread wake-ups, and the brokers used under half of their cores. The commit and the receive also share a log entry only sometimes: a message took 1.6 to 1.8 entries, ticks included.
+
+## Where a round trip's time goes
+
+A scheduler trace (`perf record -e sched:sched_switch,sched:sched_waking`) of warm brokers, on a loaded machine, showed no timer and no pacing on the path. These are approximate durations from a few messages.
+
+| Step | µs |
+|---|---|
+| Python, from a reply to the next request | 250 to 400 |
+| The HTTP thread, in both directions | 250 |
+| The gateway's client, in both directions | 250 |
+| The broker's loops: the connection's, the shard's and a follower's | 400 |
+| The follower's write and flush | 200 to 300 |
+| Wake-ups between those threads | 300 to 400 |
+| Every 20 ms, a lookup and a ticket | 700 |
+
+Each thread runs little code after a sleep, and no Java method has over 2% of the profile. On new brokers the same path takes twice as long, until it is compiled after about 15,000 messages.
+
+| Change | Effect |
+|---|---|
+| The gateway tells text from binary content without an exception | The stack traces were 4% of its broker's samples, and about 100 µs of the path. |
+| Python starts a commit with outputs after it has sent the next receive | 524, 436, 574 and 594 commits/s became 574, 449, 599 and 557, alternating on a loaded machine: within the noise. |
+| Leasing the next message while a handler runs | Rejected again. It is the only option that would double the rate, but with `max_attempts` 1 a crash would park a message that no handler saw. |
+
+Each row has the consecutive rounds of 2,000 messages on an idle machine, with `client/benchmark`'s sequential programs.
+
+| Worker | With an output | Without |
+|---|---|---|
+| TypeScript before these changes, on new brokers | 176, 344, 437 | 266, 382, 457 |
+| Python, on new brokers | 199, 334, 496, 522, 623, 569, 555 | 417, 395, 466, 546, 552, 649, 674 |
+| TypeScript, a new process after those | 375, 439 | 463, 445 |
+
+**600 commits/s is missed,** except by Python without outputs on warm brokers. On the loaded machine, TypeScript had 541, 605, 676 and 660 with an output before the changes, and 531 and 363 after them.
+What stands in the way is a replicated write behind thirteen wake-ups. Running the gateway's client on the HTTP thread would remove two of them.

@@ -45,6 +45,16 @@ On a machine of its own, whose host withheld 119 CPU seconds in 210 s, the four 
 The live heap grew by 2.5 MiB, and resident memory by 134 MiB, from 1,493. In a profile, records caused a third of the brokers' CPU time: 11% in checkpoints, 9% in flushes and compactions, 3% in reads
 and about 9% on the loops. No single step has over 6%, so a larger gain needs checkpoints that bypass the memtable.
 
+Two more runs on a machine of its own:
+
+| CPU time withheld by the host | Ratio by round | Median | Idempotent sends/s | Heap growth |
+|---|---|---|---|---|
+| 6 s in 120 s | 79, 62, 87, 56% | 70.2% | 263,000 to 372,000 | 3.0 MiB |
+| 435 s in 165 s | 87, 29, 125, 68% | 77% | 146,000 to 247,000 | 2.1 MiB |
+
+**The median is at the target, with no margin.** Most of the first run's spread is the producer's, whose trials of 2 to 4 s reached 357,000 to 600,000 sends/s. In a new profile the brokers' cores were 83% busy, with 19% of the
+samples on the checkpoint thread and 16% in flushes and compactions. Fusing that thread's four passes over the rows could save at most 5%, and was not built.
+
 ## Open
 
 If a leader's clock is ahead for a whole window and sends carry no creation time, the horizon can end up in the future. Sends with a creation

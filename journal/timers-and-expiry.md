@@ -104,9 +104,10 @@ Each row is one run of three rounds, on cores of their own beside other work.
 | One row, disk | 284, 301, 298 | 61, 57, 58% |
 | Also written rows in the cache of states, disk | 309, 306, 320 | 75, 68, 70% |
 | The same on a machine of its own, whose host withheld much CPU time | 253, 362, 358 | 72, 76, 68% |
+| The same on an idle machine | 370, 435, 383 | 74, 72, 63% |
 
 With one row, the readers still took 2.5 of 12 cores during the cancellations, at 9 µs per read. The cache helps only timers that are changed while it still has them. Plain
-commits were slower in the last run, so its gain in the ratio overstates that of the cache. **The medians are at the target, and two rounds of six are below it.**
+commits were slower in the last run, so its gain in the ratio overstates that of the cache. **The medians are at the target, and three rounds of nine are below it.**
 Timers now cause about 22% of the CPU time, half of it in checkpoints, flushes and compactions of the one row.
 
 ## A burst after a stall
@@ -118,7 +119,7 @@ time, and a slot is reserved after the commit. One later run on a loaded machine
 A later run beside other work counted 5,800. Each of eight shards had reserved a slot of 20 ms, and grants that are made on time can still wait for one slow flush. A test with 16 shards
 and a flush of 400 ms gave 140%. Always short slots would cap a single remote shard, which needs a round trip and a commit per slot, so a shard halves its slots only while they start over 50 ms ahead.
 The second in which a flush stalls still falls short by the stall. Two runs beside other work then had 4,790 to 5,175 and 4,386 to 5,175, and 98 to 104 with a limit of 100.
-Whether a stall or the shorter slots caused the 4,386 was not established.
+Whether a stall or the shorter slots caused the 4,386 was not established. On an idle machine, one run had 4,895 to 5,250, and 98 to 102.
 
 ## Parked deferrals
 

@@ -31,7 +31,8 @@ In the second run both used 78.3 µs of broker CPU per commit.
 against 80,500, 80,200 and 79,600.
 
 In a profile of both kinds of trial, the expansion took 0.4% of the brokers' CPU time. The differences between the rates are therefore noise, or the drift within a run: the topic was always second, and now alternates.
-One run beside heavy other work then gave 64, 106, 259 and 101%, which shows only that noise.
+One run beside heavy other work then gave 64, 106, 259 and 101%, which shows only that noise. At its full size on an idle machine, the topic made 87,700, 89,000, 98,600 and 86,000 commits/s:
+106, 100, 107 and 146% of three outputs.
 
 A fixed limit on the size of the copies was wrong. 100 copies of 1 MiB took 1.3 s on an idle broker with 1 GiB of heap, but a broker with 512 MiB
 ran out of memory. The limit is now 57 MiB per GiB of heap, between 24 and 104 MiB. With it, eight concurrent sends of 55 copies (1 GiB) and
