@@ -87,7 +87,7 @@ The price is that temporary credentials must outlast the backup. The S3 client r
 ## Cost under load
 
 Three brokers and the load on four shared cores, 3,000 sends/s, and a backup of 2.9 GiB at the default rate. p99 was 58, 81 and 177 ms without a backup, and 69, 249 and 60 ms with one.
-Other work on the machine dominates these figures, so the effect is not yet measured. `tiller scenario backup-under-load` measures it, and has not run on an idle machine.
+Other work on the machine dominates these figures, so the effect is not yet measured. `tiller scenario backup-under-load` measures it.
 
 Two later runs gave each broker four cores, on a disk shared with other work. `freight.json` ran at 100,000 commits/s in three steps of 24 s, and a backup of 3.9 GiB, half of it from tails,
 went to tmpfs at the default rate. It took 23 s, from the second step until 6 s into the third. All effects of the load were verified.
@@ -98,3 +98,25 @@ went to tmpfs at the default rate. It took 23 s, from the second step until 6 s 
 | 750 | 864 | 342 | 74, 80, 74 |
 
 The backup costs about 5 µs per commit at that rate. **Its effect on p99 is still unknown,** since quiet steps of another run had 32 and 36 ms. The scenario at its full size did not finish within a limit of 265 s.
+
+### At its full size
+
+Both runs had a machine of their own, and wrote 10.3 GB to the disk that the three brokers shared.
+
+| Scenario | CPU time withheld by the host | Peak, commits/s | p99 without the backup | With it | Duration | Slow flushes |
+|---|---|---|---|---|---|---|
+| Peak search, backlog, baseline | 88 s in 309 s | 48,000 | 1,139 ms | 672 ms | 55 s | 78 |
+| Backlog, warm-up, peak search, baseline | 423 s in 345 s | 51,500 | 76 ms | **9,241 ms** | 63 s | 109 |
+
+The first run passed, but only because its baseline followed the backlog's writes at once, so the scenario's order was changed. **The second misses the target.** Its stalls name flushes of 1 to 1.6 s,
+and its baseline had no slow flush. The backup's writes to the same disk are the likely cause, but the host's contention is not excluded. We had expected the warm-up to raise the peak. It did not:
+both searches ended at their third step, far below the main job's peak, for an unknown reason. The load was therefore lighter than the target states.
+
+A run of the full size with the backup on tmpfs reached its time limit before the backup began, because storing the backlog took 113 s. On a loaded machine, a backup of 2 GiB beside 40,000 commits/s gave these
+p99 values, in consecutive steps of 17 s:
+
+| None | To tmpfs | None | To the brokers' disk | None |
+|---|---|---|---|---|
+| 90 ms | 159 ms | 141 ms | 217 ms | 156 ms |
+
+The next step is the full size on another device. If that holds, uploads could pause while the log's flushes are slow, which was not built.
