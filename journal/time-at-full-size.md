@@ -10,6 +10,8 @@ One machine saturates with a fiftieth of this traffic, so it cannot answer these
 4. On those 48, this release's typical message was slower than in one run of 0.3. Is that difference real, and is the scatter of replicas its cause? It needs a cost per packet that one machine lacks; 24 brokers that alternate the builds answer it.
 5. Does this release lose or repeat a message on 1,000 machines, with 400 brokers, balancing, skew, power losses and a partition? One machine holds 50 brokers, and a grid of forwarders starts at 100.
    Only 500 machines were available, so the run had the 400 brokers and fewer load machines.
+6. The first run without lag had its tail set by three load machines, and its peak collapsed with heavy checkpoints. Since then the generator spreads each queue's workers, and an [overload starts no tails](overload-collapse.md).
+   What are the p99 and the peak now? The collapse did not occur on 48 brokers, so this needs 200.
 
 Every broker had its own virtual machine with 4 cores and 6 GiB of heap. The network is tunnelled in software on those same cores, and the hosts withhold ("steal") CPU time from the machines.
 The workload is `tidemark.json`, scaled to the broker count. **Each row is one run.** [benchmarks/fleet](../benchmarks/fleet/README.md) has the scripts.
