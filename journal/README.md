@@ -30,6 +30,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [data-path.md](data-path.md) | Rebuilding the data path |
 | [deferred-replication.md](deferred-replication.md) | Deferring the third copy |
 | [delayed-messages.md](delayed-messages.md) | Delayed messages |
+| [deleted-fault-tests.md](deleted-fault-tests.md) | Deleted fault tests |
 | [delivery.md](delivery.md) | Delivery |
 | [design-review.md](design-review.md) | Design review |
 | [failover.md](failover.md) | Failover time |
@@ -62,12 +63,14 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [metadata-distribution.md](metadata-distribution.md) | Distributing metadata |
 | [one-write-commit.md](one-write-commit.md) | A commit with one write of the body |
 | [outbox.md](outbox.md) | The outbox |
+| [overload-collapse.md](overload-collapse.md) | Why an overload collapsed |
 | [packets.md](packets.md) | Packets per commit |
 | [partial-failures.md](partial-failures.md) | Missing links, slow handshakes and slow brokers |
 | [performance-of-earlier-releases.md](performance-of-earlier-releases.md) | Measurements of releases 0.1.0 to 0.3 |
 | [placement-and-balancing.md](placement-and-balancing.md) | Placement and balancing |
 | [placement-by-capacity.md](placement-by-capacity.md) | Placement by capacity |
 | [planner-thread.md](planner-thread.md) | The planner's thread, and the repair delay |
+| [prepaid-commits.md](prepaid-commits.md) | Prepaying commits with many outputs |
 | [probes.md](probes.md) | Probes for load balancers and restarts |
 | [queue-hot-path.md](queue-hot-path.md) | Storing, granting and committing a message |
 | [queue-rankings.md](queue-rankings.md) | Queue rankings and per-queue metrics |
@@ -90,6 +93,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [shared-buffers.md](shared-buffers.md) | Shared buffers |
 | [simulated-fleet.md](simulated-fleet.md) | A fleet in the simulator |
 | [simulator.md](simulator.md) | The simulator |
+| [size-of-the-log.md](size-of-the-log.md) | The size of the log |
 | [snapshots.md](snapshots.md) | Snapshots |
 | [splits.md](splits.md) | Applying a split |
 | [sqs-api.md](sqs-api.md) | The SQS API |

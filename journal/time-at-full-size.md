@@ -97,7 +97,47 @@ two power losses, two pauses of 10 s and a cut of 15 s, one minute apart. The lo
 - **The saturated resource is the CPU time of the most stolen brokers.** The two longest stalls each waited for a follower on such a host. The one of 13 s began with the first power loss, which left that follower as a shard's
   only other voter; its host withheld 1.6 cores, and a batch waited 7.2 s for it. The one of 12 s had no injected fault, and its follower lacked 2.1 cores. Such a follower lags, which delays commits once a quorum needs it.
 - Of the slowest 1%, 84% waited for a grant or for a worker's credit, and no broker had more than 4% of them. We did not separate the stolen load machines' share of that, so the p99 is not Tiller's alone.
-- The kernel counted 20.4 KB written per commit. These machines' data directory is on a loop device, so each write passes two devices; the data device alone wrote a median of 68 MB/s, which matches the 11.2 KB.
+- The device wrote a median of 68 MB/s, which matches the 11.2 KB. The processes' own counters had 20.4 KB; we assume that they count a page of the cached log each time that it is dirtied.
+
+## Faults on 400 brokers
+
+Commit 90eb82f9 ran on 400 brokers and 100 load machines, all of 2 cores, with balancing on. The log was buffered, so that a power loss discarded unsynced writes.
+For 180 s after a ramp of 60 s, 94 load machines ran `tidemark.json` at 60,000 sends/s with all its queues and skew, and six ran `ordered.json`.
+
+| Seconds from the start | Fault |
+|---|---|
+| 79 | Power loss of the first broker, a replica of the controller, for 10 s |
+| 114 | Power loss of nine neighbouring brokers, and thus of whole shards, for 5 s |
+| 154 | 20 brokers are cut off from all other machines for 30 s. Ten are neighbours. |
+| 214 | Power loss of one broker, for 10 s |
+
+**Both workloads verified:** 13.2 million sends and 26.4 million commits, with no loss, duplicate or reordering, and no send refused or skipped. No broker logged an error, and all 1,504 shards were healthy at the end.
+The controller made 45 splits, 323 moves and 289 transfers meanwhile. The typical message took 64 ms. The longest stall, 41 s, was of a shard whose majority was behind the cut; 1,969 leases expired.
+
+At this low rate per broker nothing batches: a commit cost 1.8 ms of CPU time and 2.9 flushes.
+
+## The main job at full size, repeated
+
+Commit 90eb82f9 ran on 200 brokers and 104 load machines of 4 cores, with shared clients, no lag, a ramp of 70 s and steps of 25 s. It verified 180 million commits. The generator skipped 0.9% of its sends.
+
+| | 1.2 million commits/s offered | 1.7 million | 2.2 million |
+|---|---|---|---|
+| Reached, millions | 1.21 | 1.57 | 1.19 |
+| Send to second commit: typical; slowest 1% | 332 ms; 6.1 s | 688 ms; 41 s | 13.8 s; 43 s |
+| Longest stall, s | 9.5 | 26 | 26 |
+| Broker CPU per commit, µs | 207 | 184 | 305 |
+| Log; checkpoints per commit, KB | 7.4; 1.0 | 8.2; 1.6 | 12.4; 7.1 |
+| **A broker's 4 cores** (median; 90th percentile; highest) | | | |
+| User code | 0.93; 1.12; 1.55 | 1.11; 1.27; 1.49 | 1.36; 1.50; 1.61 |
+| Kernel and tunnel, without interrupts | 1.36; 1.49; 1.57 | 1.39; 1.50; 1.61 | 1.43; 1.55; 1.69 |
+| Stolen by the host | 0.45; 1.42; 2.55 | 0.41; 1.34; 2.53 | 0.47; 1.13; 2.20 |
+| Idle | 0.82; 1.03; 1.35 | 0.68; 0.93; 1.94 | 0.39; 0.64; 1.14 |
+| Stolen from a load machine | 0.63; 1.99; 2.73 | 0.60; 1.87; 2.92 | 0.50; 1.75; 2.86 |
+
+- **Wrong guess:** that starting no tails under overload would end the collapse at this size. The backlog here is older than that rule's 3 s, so it is stored: the third copy and the checkpoints
+  double the bytes, and raise the cost by two thirds. Both runs of this release thus fell past their peak, whereas an earlier commit reached 2.19 million on other machines. The two were never run on the same 200.
+- These hosts withheld more than those of the first run: 1.4 cores at the brokers' 90th percentile, against 0.5. About a quarter of the slowest 1% at 1.2 million came from one load machine, so the tail is again not Tiller's alone.
+- **What stands in the way** is that brokers which are short of CPU time admit more sends than they finish, and a stored backlog then takes more of that time. The disks were at most 42% busy.
 
 ## This release against 0.3 on 24 brokers
 
