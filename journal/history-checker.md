@@ -68,3 +68,38 @@ Four short runs of three brokers without faults recorded candidates for the test
 | After a restore, `SESSION_EXPIRED` named only a deletion or reset. A missing bucket printed a Java exception. | Changed in d951ee57 |
 | A first, slow restore printed that the cluster "was already formed", because the command's own repeated request found its ID. | Changed in b8970ebd |
 | A restart of all brokers forgets that a client of release 0.3 was connected, so shards merge without the 10 minutes' delay. | That client still served 14 queues. |
+
+## Second series
+
+Another model that wrote none of the product added token rotation, the SQS API, the Python and TypeScript clients, and CPU contention.
+Those clients verify themselves, as `BulkLoad` does: recording them in the one history would have needed a protocol between three processes.
+In a negative control (seed 30600006), Python skipped a message, TypeScript repeated an output, SQS retried without its invocation ID, and a rotation revoked the wrong secret. Each was reported.
+
+### The four missed limits
+
+The same builds, seeds and settings ran again, one at a time on eight cores. No idle machine was available: other work shared four of them, and the event loops waited two to three times as long as they ran.
+A first attempt ran two at once. Their loops waited ten times as long as they ran, and it was ended after 150 s without a result.
+
+| Seed | First run: longest recovery, drain | Second run | Other results of the second run |
+|---|---|---|---|
+| 27800004 | 45, **113** s | 45, 50 s | Passed |
+| 27800005 | **122**, 69 s | 34, 27 s | 31 delayed messages had another ID after the restore, since this build precedes a78fd374. |
+| 27800007 | 65, **155** s | 20, 9 s | The harness used a feature before the finalization had returned, was refused, and so failed four checks. It now waits. |
+| 27800009 | **210**, **103** s | 45, 73 s | 34 such IDs, of messages stored while a broker still ran 73df2b89. One failure of `lease_expiry`: a commit 1.8 s late took effect, because its shard had no leader for 3 s without an injected fault. The guarantees allow that. |
+
+### Other checks as a user
+
+On fe372fd2, or on the commit that added the mechanism.
+
+| Subject | Steps | Result |
+|---|---|---|
+| Idle replication links | One of six idle brokers is paused, eight times | The others lost 1 connection between them, and 15 on ef950c09. |
+| A damaged store on a full disk | Damaged table files under load, then a full disk for 15 s; three variants | Sends resumed 2 s later, and every message was delivered once. **The store was never reopened,** because a read always found the damage before a compaction. Only `ReopenedStoreTest` covers that. |
+| The chart's stop hook | Its rendered command against a paused broker | It ended 9 s after the marker file appeared. No kubelet ran. |
+| The console, in Chromium | A parked message behind 2,940 unkeyed ones; six widths; a reload during a purge; a sign-out | Correct |
+| The repair delay | A broker is killed, and the controller changes its leader after 12 and 24 s | The first replica was replaced after 34 s. |
+| The controller under load | Three kills of its leader during the creation of 33,505 queues | The longest gap was 0.9 s. |
+| The gateway's reuse of lookups | 265 deletions and creations of a busy queue, and 274 changes of settings, each used at once on a random broker | No stale answer |
+| Python's start gate | Handlers that compute, sleep or wait for each other, and a close while they are held back | No extra attempt. Beside three computing threads, 128 handlers that sleep for 1 s took 18 s, at a concurrency of 64 and with leases of 2 s. |
+| Python's renewal process | TLS; a killed child; a parent that is paused, killed, forked or replaced by `exec` | No lease of a running worker expired. The others ended within 1.7 s, or 8.6 s after the pause. |
+| `tiller chaos`, `freight-lag.json`, on f38fcfaf | Seed 30600005: segments of 4 MiB, a checkpoint every 2 s, 15 broker faults | Passed, with 394,336 commits |
