@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 record HttpEndpoint(
     HttpClient client, int broker, String address, @Nullable String token, Duration timeout)
     implements Endpoint {
+  /** The first has the guard. The others replace tickets that a change of leader has ended. */
+  private static final int MAX_RETRY_URL_COUNT = 3;
+
   static HttpClient createClient(Path caFile) throws IOException, GeneralSecurityException {
     KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
     trustStore.load(null, null);
@@ -279,11 +282,15 @@ record HttpEndpoint(
   }
 
   JsonNode callApi(String path, @Nullable Map<String, Object> body) {
+    return callApi(path, body, MAX_RETRY_URL_COUNT);
+  }
+
+  private JsonNode callApi(String path, @Nullable Map<String, Object> body, int remainingUrlCount) {
     try {
       HttpResponse<String> response = sendRequest("/v1" + path, body);
       JsonNode reply = History.JSON.readTree(response.body());
-      if (reply.has("retry_url") && response.statusCode() == 428) {
-        return callApi(reply.get("retry_url").asText().substring("/v1".length()), body);
+      if (reply.has("retry_url") && remainingUrlCount > 0) {
+        return callApi(reply.get("retry_url").asText().substring("/v1".length()), body, remainingUrlCount - 1);
       }
       if (response.statusCode() >= 300) {
         throw createException(reply);
