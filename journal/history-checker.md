@@ -87,6 +87,33 @@ A first attempt ran two at once. Their loops waited ten times as long as they ra
 | 27800007 | 65, **155** s | 20, 9 s | The harness used a feature before the finalization had returned, was refused, and so failed four checks. It now waits. |
 | 27800009 | **210**, **103** s | 45, 73 s | 34 such IDs, of messages stored while a broker still ran 73df2b89. One failure of `lease_expiry`: a commit 1.8 s late took effect, because its shard had no leader for 3 s without an injected fault. The guarantees allow that. |
 
+No limit was missed again. In the runs below, the longest recovery took about 10 s while the loops waited 1.3 times as long as they ran, and up to 86 s at 4.5 times.
+So the cause was the lack of CPU time. The product does amplify it: starved brokers take each other for unreachable, and hold elections.
+
+### Runs
+
+Five brokers with TLS on eight cores, unless noted. Each run had backlogs, splits, backups and a restore. Further commits are those of the loads that verify themselves.
+The last column is the loops' wait for a core, as a multiple of their running time.
+
+| Commit | Seed | Load | Faults | Saved sends | Commits; further | Longest recovery, drain | Result | Wait |
+|---|---|---|---|---|---|---|---|---|
+| fe372fd2 | 30600001 | 40 s | None; three brokers | 4,863 | 7,469; 2,551 | | Passed | |
+| ead1acb8 | 30600002 | 200 s | 11 contentions, 4 with another broker's power loss; three brokers with a core each | 22,176 | 32,538; 88,420 | 16, 4 s | Passed. Of the first seven targets, five gave up all leaderships within 8 s, one gave up 4 of 10, and one had none. | 2.6 |
+| c174dd94 | 30600003 | 330 s | 9; five replicas on six brokers | 41,668 | 68,134; 103,774 | 86, 37 s | Passed | 4.5 |
+| f38fcfaf | 30600004 | 360 s | The upgrade from ef950c09; 19 others | 40,012 | 64,766; 151,019 | 25, 10 s | Passed | 2.7 |
+| bcef13fc, before its rebase | 30600007 | 240 s | 12 of disks and power; four brokers | 26,299 | 39,628; 157,241 | 28, 31 s | Passed | 1.9 |
+| **90eb82f9** | 30600011 | 450 s | The upgrade from ef950c09; 16 others | 67,454 | 117,137; 279,872 | 30, 37 s | Passed | 2.3 |
+| **90eb82f9** | 30600012 | 780 s | 25 types | 161,192 | 245,471; 543,912 | 55, 85 s | Failed `expectations` twice | 2.1 |
+| **90eb82f9** | 30600013 | 330 s | 24; five replicas on six brokers | 66,763 | 100,502; 177,708 | 11, 7 s | Failed `expectations` once | 1.3 |
+| **90eb82f9** | 30600014 | 300 s | 26, with the 8 remaining types | 59,455 | 87,635; 148,368 | 10, 14 s | Passed | 1.3 |
+
+90eb82f9 has the release's broker and clients. Its four runs had 20 power losses, 205 new shards, 72 merged ones, 1,146 moves, 54 backups and 103 token rotations.
+Seeds 30600003, 30600004, 30600007, 30600011 and 30600013 used segments of 2 MiB and a checkpoint every 2 or 3 s, so that segments were reused beside a backlog.
+
+**No run lost, duplicated or reordered a message.** In the three failures of `expectations`, a producer's reset over HTTP got `CONFLICT` with a `retry_url`, because its ticket was stale, probably after a change of leader.
+The audit log shows that none had an effect. The manual tells a client to repeat the request at that URL, but the harness did so only after status 428.
+It now follows up to three such URLs, as in seed 30600014. The two failed seeds were not run again.
+
 ### Other checks as a user
 
 On fe372fd2, or on the commit that added the mechanism.

@@ -290,7 +290,8 @@ record HttpEndpoint(
       HttpResponse<String> response = sendRequest("/v1" + path, body);
       JsonNode reply = History.JSON.readTree(response.body());
       if (reply.has("retry_url") && remainingUrlCount > 0) {
-        return callApi(reply.get("retry_url").asText().substring("/v1".length()), body, remainingUrlCount - 1);
+        return callApi(
+            reply.get("retry_url").asText().substring("/v1".length()), body, remainingUrlCount - 1);
       }
       if (response.statusCode() >= 300) {
         throw createException(reply);
