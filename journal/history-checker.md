@@ -88,7 +88,7 @@ A first attempt ran two at once. Their loops waited ten times as long as they ra
 | 27800009 | **210**, **103** s | 45, 73 s | 34 such IDs, of messages stored while a broker still ran 73df2b89. One failure of `lease_expiry`: a commit 1.8 s late took effect, because its shard had no leader for 3 s without an injected fault. The guarantees allow that. |
 
 No limit was missed again. In the runs below, the longest recovery took about 10 s while the loops waited 1.3 times as long as they ran, and up to 86 s at 4.5 times.
-So the cause was the lack of CPU time. The product does amplify it: starved brokers take each other for unreachable, and hold elections.
+The cause was therefore most likely the lack of CPU time, although that wait was not measured in the first runs. The product does amplify it: starved brokers take each other for unreachable, and hold elections.
 
 ### Runs
 
