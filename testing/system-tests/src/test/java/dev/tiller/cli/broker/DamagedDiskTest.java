@@ -49,6 +49,12 @@ class DamagedDiskTest {
   private static final int MESSAGES_PER_QUEUE = 80;
   private static final Map<String, String> NO_CHECKPOINTS =
       Map.of("replication.checkpoints.interval-ms", "3600000");
+  private static final Map<String, String> NO_DEMOTION =
+      Map.of(
+          "replication.checkpoints.interval-ms",
+          "3600000",
+          "replication.raft.demotion-ticks",
+          "1000000");
   private static final Map<String, String> EARLY_CHECKPOINTS =
       Map.of("replication.checkpoints.interval-ms", "100");
 
@@ -235,10 +241,13 @@ class DamagedDiskTest {
 
   @Test
   void vouchResumesShardsThatLostOneDiskAndFailsForThoseThatLostTwo() {
+    // A demotion of broker 3 would change the quorums, and begins 6 s after it has stopped.
+    cluster.stopBrokers();
+    cluster.startBrokers(NO_DEMOTION);
     sendMessages(100);
     cluster.stopBroker(3);
     cluster.stopBroker(2);
-    cluster.startBroker(2, NO_CHECKPOINTS);
+    cluster.startBroker(2, NO_DEMOTION);
 
     assertThat(runVouchCommand(2).exitCode()).isZero();
     assertEachMessageIsDeliveredOnce();
@@ -246,7 +255,7 @@ class DamagedDiskTest {
     cluster.stopBrokers();
     Directories.deleteRecursively(cluster.getDataDirectory(1));
     Directories.deleteRecursively(cluster.getDataDirectory(3));
-    cluster.startBrokers(NO_CHECKPOINTS);
+    cluster.startBrokers(NO_DEMOTION);
 
     CommandResult result = runVouchCommand(2);
     assertThat(result.exitCode()).as(result.text()).isNotZero();
