@@ -136,6 +136,25 @@ Single unverified runs on a loaded machine checked two more cases:
 - **Brokers with 1 GiB of heap collapse without any tail,** to 87-91 thousand commits/s with the change, 100-111 without it, and 84-89 with ef950c09. One run held 139,000 before. Entries leave memory early, so
   checkpoints write 3 KB per commit. The pressure from held entries removed those writes, but reached only 101-109 thousand. The machine's load was not constant, so a cost of the change is neither shown nor excluded.
 
+## Five minutes
+
+ef950c09 and 90eb82f9 alternated three times on an idle machine, with 160,000 commits/s offered for 300 s after a ramp of 25 s. Every run verified all effects.
+The steps of 12 s above used `--duration 12 --rate 80000,110000,145000`, and fe372fd2 with only the change of c174dd94.
+
+| | ef950c09 | 90eb82f9 |
+|---|---|---|
+| Thousand commits/s | 160, 160, 160 | 155.5, 160, 160 |
+| p50, ms | 24, 24, 23 | 36, 29, 27 |
+| p99, ms | 6,357, 4,981, 239 | 12,321, 885, 71 |
+| Longest stall, ms | 954, 1,083, 396 | 1,457, 858, 106 |
+| CPU per commit, µs | 48.9, 47.4, 48.0 | 50.7, 50.4, 51.0 |
+| Disk per commit, KB | 6.7, 6.8, 6.7 | 7.3, 6.9, 6.8 |
+| CPU seconds that the host withheld | 3, 3, 2 | 21, 2, 2 |
+
+**Both builds fall behind for 30 to 55 s at a time in their first two runs.** The first run of 90eb82f9 did so twice, skipped 446,000 sends, and had not recovered at its end. In the three runs that did not wait mostly for the
+send window, a flush caused 64 to 79% of the slowest 1%. We suspect periods in which the disk is slow, but took no disk counters. Both builds improved from run to run, and ef950c09 always ran first, so **neither is shown to be better.**
+The floor ran for 10 s per rate after the first pair: p99 22 ms at 160,000 commits/s, and 25 ms at 300,000.
+
 ## What stands in the way
 
 - Both the cores and the disk are within 15% of their limits at the peak, and the profile has no Java method above 2%.
