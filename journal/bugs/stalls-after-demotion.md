@@ -63,3 +63,7 @@ These ran on 90eb82f9, after which the broker did not change.
 | Seed | Symptom | Cause | State |
 |---|---|---|---|
 | 31050304 | No leader for 3 s | A slow broker won the votes, but did not flush its term in time. It skipped its own next election, but campaigned against a candidate with a shorter log, and won the votes again by its ID. | Open. `suspend-slow-candidate.patch` passes the test in `ElectionTest` and 1,000 seeds of `RaftSimulationTest`, but came too late for the 20,000 seeds that a change of elections needs. |
+
+## An older failure without a cause
+
+On commit 6cd56d58, a request of seed 10021097 never completed. That was the only failure noted among the seeds 10000001 to 10040000, and no trace of it is on record.
