@@ -24,6 +24,8 @@ Each row is one run on 18 cores of a shared machine, and verified all effects. `
 Both were merged, for their gain without splits. In the last row, the workers held 33,000 leases instead of 14,000, and their commits waited in the window for up to 9 s. Probably the starved handlers
 looked slow, so the slow start raised their capacity. Earlier builds stalled for 10 s on a loaded machine too. Under the same load, `many-outputs` had no error, and missed with a quiet p99 of 336 ms.
 
+One pair on an otherwise idle machine, fe372fd2 and then 90eb82f9, stalled for 3.5 and 3.0 s, with 170 and 0 expired leases, at 150,000 and 215,000 commits/s. The host withheld 175 and 69 CPU seconds, which may explain the difference.
+
 A loop has at most 256 point reads in flight, and collects them once per iteration. Larger batches shortened the longest read from 230-640 ms to 110-130 ms, but not the stall, so they were not merged.
 
 ## What stands in the way

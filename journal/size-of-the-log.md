@@ -69,6 +69,24 @@ It shortens the longest waits and raises no rate. Serving only the oldest was re
 The share of messages in tails fell from 99% to 77%, so some workers had caught up at the expense of others.
 A run with `--client-per-worker`, which paces each worker alone, was meant to confirm that. At a load average near 100 it reached only 74,000 commits/s, and shows nothing.
 
+## `freight-lag.json` on the final code
+
+90eb82f9 with `--ramp`, one run each on an idle machine. Both verified all effects. The measured interval includes the 20 s in which the two stages reach the full rate.
+
+| | Disk | tmpfs |
+|---|---|---|
+| `--rate`, `--warmup`, `--duration` | 30,000, 45, 100 | 80,000, 60, 80 |
+| Sends/s; commits/s | 29,700; 58,300 | 78,700; 156,400 |
+| Skipped sends | 0 | 56,346 |
+| Send p99, s | 8.3 | 22.9 |
+| To the last commit, p50 and p99, s; the ideal is 20 | 20.1 and 39.6 | 18.7 and 50.6 |
+| CPU and bytes per commit | 101 µs, 9.9 KB | 66 µs, 9.5 KB |
+| Logs at the end, GB | 19 | 40 |
+| Messages in tails, at first and at the end | 100%, 78% | 100%, 64% |
+| CPU seconds that the host withheld | 131 | 1 |
+
+**Neither held its rate cleanly, and both logs still grew.** The disk wrote 470-650 MB/s apart from one burst, so 60,000 commits/s are at its limit. On tmpfs the brokers used 10-11 of 12 cores, so 160,000 are at the CPU's limit.
+
 ## What failed
 
 One run each on an idle machine, whose host withheld 77-470 CPU seconds from each. All were stopped after 100-130 s, so none is verified. The rates are the means of the last 30 s.
