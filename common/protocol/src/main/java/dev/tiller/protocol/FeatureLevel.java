@@ -17,8 +17,11 @@ public final class FeatureLevel {
   /** The features of release 0.4.0. */
   public static final int V4 = 4;
 
+  /** The fields that the fixes of release 0.5.0 need. */
+  public static final int V5 = 5;
+
   /** The highest level of this release. A level needs the protocol version of the same number. */
-  public static final int MAX = V4;
+  public static final int MAX = V5;
 
   private FeatureLevel() {}
 

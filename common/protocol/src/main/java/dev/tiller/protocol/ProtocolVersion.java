@@ -6,7 +6,7 @@ import java.util.OptionalInt;
 /** The protocol versions that this release supports. */
 public final class ProtocolVersion {
   public static final int MIN = 3;
-  public static final int MAX = 4;
+  public static final int MAX = 5;
 
   private ProtocolVersion() {}
 

@@ -20,7 +20,7 @@ class FeatureLevelTest {
     cluster.loop.advanceMs(1000);
     assertThat(open.isEnded()).isFalse();
 
-    cluster.catalog.featureLevel = FeatureLevel.V4;
+    cluster.catalog.featureLevel = FeatureLevel.MAX;
     cluster.loop.advanceMs(1000);
     assertThat(open.getFinalResponse().hasSessionOpened()).isTrue();
   }

@@ -34,7 +34,7 @@ public final class Simulation {
 
   private static final int FAULT_PHASE_MS = 6000;
 
-  /** One seed in this many starts at the previous feature level, and is upgraded under faults. */
+  /** One seed in this many starts at feature level 3, and is upgraded under faults. */
   private static final int UPGRADE_SEED_INTERVAL = 4;
 
   /** One seed in this many demotes a voter during a short fault, so that others overlap with it. */
@@ -48,10 +48,11 @@ public final class Simulation {
     MeterRegistry meters = new SimpleMeterRegistry();
     Throwable failure = null;
     try {
-      boolean upgrades = seed % UPGRADE_SEED_INTERVAL == 0;
+      int initialLevel = getInitialLevel(seed);
+      boolean upgrades = initialLevel < FeatureLevel.MAX;
       Map<String, String> settings = new TreeMap<>();
       if (upgrades) {
-        settings.put("control.initial-feature-level", Integer.toString(FeatureLevel.V3));
+        settings.put("control.initial-feature-level", Integer.toString(initialLevel));
       }
       if (seed % SHORT_DEMOTION_SEED_INTERVAL == 0) {
         settings.put("replication.raft.demotion-ticks", "4");
@@ -77,6 +78,14 @@ public final class Simulation {
       }
     }
     return new Result(seed, failure, scheduler.getCounts());
+  }
+
+  /** Half as many seeds start at level 4 as at level 3. */
+  private static int getInitialLevel(long seed) {
+    if (seed % UPGRADE_SEED_INTERVAL == 0) {
+      return FeatureLevel.V3;
+    }
+    return seed % (2 * UPGRADE_SEED_INTERVAL) == 2 ? FeatureLevel.V4 : FeatureLevel.MAX;
   }
 
   private static void runAndCheck(SimulatedCluster cluster, boolean upgrades) {

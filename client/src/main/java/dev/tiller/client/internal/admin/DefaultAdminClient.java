@@ -30,6 +30,7 @@ import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.AgentResponse;
+import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
@@ -252,9 +253,14 @@ public final class DefaultAdminClient implements AdminClient {
                         requestUpgrade(operation, response.getController().getClusterReport()))));
   }
 
-  /** A controller of protocol version 3 would only report the request as unknown. */
+  /** A controller of an earlier release would only report the request as unknown or invalid. */
   private static void requestUpgrade(ClientCall<Void> operation, ClusterReport report) {
-    if (report.getFeatureLevel() == 0) {
+    boolean isLeaderOutdated =
+        report.getBrokersList().stream()
+            .filter(broker -> broker.getBrokerId() == report.getControllerLeaderId())
+            .mapToInt(BrokerReport::getMaxProtocolVersion)
+            .anyMatch(version -> version != 0 && version < FeatureLevel.MAX);
+    if (report.getFeatureLevel() == 0 || isLeaderOutdated) {
       operation.fail(
           new TillerException(
               ErrorCode.CONFLICT,

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * {@code store}, which one rename creates or quarantines. Not thread-safe.
  */
 public final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int MIN_FORMAT_VERSION = 1;
   private static final String FORMAT_FILE = "format";
   private static final Pattern FORMAT_PATTERN = Pattern.compile("tiller (\\d{1,9}) \\w+\n");

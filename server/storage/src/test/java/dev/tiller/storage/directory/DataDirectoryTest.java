@@ -73,10 +73,10 @@ class DataDirectoryTest {
   void otherFormatVersionIsRefusedButNotReportedAsCorruption() throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
-      Files.writeString(formatFile, DataDirectory.formatVersionLine(5));
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(6));
       assertThatThrownBy(directory::openReadOnlyStore)
           .isExactlyInstanceOf(StorageException.class)
-          .hasMessageContaining("format version 5");
+          .hasMessageContaining("format version 6");
 
       Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 4 "));
       assertThatThrownBy(directory::openReadOnlyStore).isInstanceOf(CorruptionException.class);
@@ -84,8 +84,8 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void earlierFormatIsMarkedAsVersion4BeforeItCanBeWritten(int version) throws IOException {
+  @ValueSource(ints = {1, 2, 3, 4})
+  void earlierFormatIsMarkedAsVersion5BeforeItCanBeWritten(int version) throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
       Files.writeString(formatFile, DataDirectory.formatVersionLine(version));
@@ -94,7 +94,7 @@ class DataDirectoryTest {
       assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(version));
 
       directory.openCheckpointStore(RocksDbSettings.DEFAULTS, new SimpleMeterRegistry()).close();
-      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(4));
+      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(5));
     }
   }
 

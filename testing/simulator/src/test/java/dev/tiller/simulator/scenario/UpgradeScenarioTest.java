@@ -102,13 +102,13 @@ class UpgradeScenarioTest {
         .hasMessageContaining("OUTCOME_UNKNOWN");
     assertThat(readStatus(pipeline))
         .extracting(ClusterStatus::featureLevel, ClusterStatus::requiredProtocolVersion)
-        .containsExactly(3, 4);
+        .containsExactly(3, FeatureLevel.MAX);
 
     // Another leader takes the second step, without a request.
     pipeline.listBrokers().forEach(broker -> broker.crashProcess(false));
     pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
     pipeline.runForMs(20_000);
-    assertThat(readStatus(pipeline).featureLevel()).isEqualTo(4);
+    assertThat(readStatus(pipeline).featureLevel()).isEqualTo(FeatureLevel.MAX);
   }
 
   @Test
@@ -125,7 +125,7 @@ class UpgradeScenarioTest {
     assertThat(sendPing(pipeline, connectWithVersion3(pipeline, false)).hasFailure()).isFalse();
     for (ConnectionPool pool : List.of(oldBroker, connectWithVersion3(pipeline, true))) {
       assertThat(sendPing(pipeline, pool).getFailure().getDetail())
-          .contains("requires protocol version 4");
+          .contains("requires protocol version " + FeatureLevel.MAX);
     }
   }
 

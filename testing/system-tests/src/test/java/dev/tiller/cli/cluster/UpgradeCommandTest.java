@@ -39,7 +39,7 @@ class UpgradeCommandTest {
       assertThat(client.getAdminClient().getClusterStatus(false).join().featureLevel())
           .isEqualTo(3);
 
-      assertThat(runCommand(command, "")).contains("The cluster is at feature level 4");
+      assertThat(runCommand(command, "")).contains("The cluster is at feature level 5");
     }
   }
 

@@ -62,7 +62,7 @@ class DevCommandTest {
       consumeClusterFile();
 
       assertThat(client.getAdminClient().getClusterStatus(false).join().featureLevel())
-          .isEqualTo(4);
+          .isEqualTo(5);
     }
   }
 

@@ -35,20 +35,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Follows "Restart and upgrade" in docs/operations.md with real brokers of the previous release,
- * under load from that release's client.
+ * Follows "Restart and upgrade" in docs/operations.md with real brokers of releases 0.3 and 0.4,
+ * under load from the same release's client.
  */
 class RollingUpgradeTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private final String previousClassPath = buildPreviousRelease() + "/*";
+  private static final String RELEASE_3_COMMIT = "ef950c09";
+  private static final String RELEASE_4_COMMIT = "33602f05";
 
   @TempDir private Path directory;
 
-  @Test
-  void upgradeWithARollbackAndAKillLosesNothing() throws IOException, URISyntaxException {
+  @ParameterizedTest
+  @CsvSource({RELEASE_3_COMMIT + ", 3", RELEASE_4_COMMIT + ", 4"})
+  void upgradeWithARollbackAndAKillLosesNothing(String commit, int previousLevel)
+      throws IOException, URISyntaxException {
+    String previousClassPath = buildClassPath(commit);
     Path stopFile = directory.resolve("stop");
     Path loadLog = directory.resolve("load.log");
     try (LocalCluster cluster =
@@ -58,19 +64,19 @@ class RollingUpgradeTest {
         TillerClient client = cluster.createClientBuilder().requestTimeout(TIMEOUT).build()) {
       AdminClient admin = client.getAdminClient();
       createQueuesInSeparateShards(admin);
-      try (ChildProcess load = startLoad(cluster, stopFile, loadLog)) {
+      try (ChildProcess load = startLoad(cluster, previousClassPath, stopFile, loadLog)) {
         upgradeBroker(cluster.getBroker(0));
         assertThatThrownBy(admin.upgradeCluster()::join).hasMessageContaining("CONFLICT");
         upgradeBroker(cluster.getBroker(1));
-        rollBackBroker(cluster.getBroker(0));
+        rollBackBroker(cluster.getBroker(0), previousClassPath);
         upgradeBroker(cluster.getBroker(2));
         upgradeBroker(cluster.getBroker(0));
-        assertThat(readStatus(admin).featureLevel()).isEqualTo(3);
+        assertThat(readStatus(admin).featureLevel()).isEqualTo(previousLevel);
 
         finalizeWithAKill(cluster, admin);
 
         LocalBroker oldBroker = cluster.addBroker();
-        waitUntil(() -> oldBroker.readLogTail().contains("requires protocol version 4"));
+        waitUntil(() -> oldBroker.readLogTail().contains("requires protocol version 5"));
         assertThat(readStatus(admin).brokers()).hasSize(3);
         Files.createFile(stopFile);
         waitUntil(() -> !load.isAlive());
@@ -83,6 +89,7 @@ class RollingUpgradeTest {
 
   @Test
   void clusterThatIsFormedWithAnOldBrokerRefusesNewFeatures() throws IOException {
+    String previousClassPath = buildClassPath(RELEASE_3_COMMIT);
     try (LocalCluster cluster =
             LocalCluster.builder(3)
                 .configureBrokers(
@@ -170,10 +177,11 @@ class RollingUpgradeTest {
         .orElseThrow();
   }
 
-  private static String buildPreviousRelease() {
-    return ChildProcess.runUtility("../build-previous-release")
+  private static String buildClassPath(String commit) {
+    return ChildProcess.runUtility("../build-previous-release", commit)
         .lines()
         .reduce((previous, next) -> next)
+        .map(libraryDirectory -> libraryDirectory + "/*")
         .orElseThrow();
   }
 
@@ -192,7 +200,8 @@ class RollingUpgradeTest {
     }
   }
 
-  private ChildProcess startLoad(LocalCluster cluster, Path stopFile, Path logFile)
+  private static ChildProcess startLoad(
+      LocalCluster cluster, String previousClassPath, Path stopFile, Path logFile)
       throws URISyntaxException {
     Path testClasses =
         Path.of(UpgradeLoad.class.getProtectionDomain().getCodeSource().getLocation().toURI());
@@ -212,7 +221,7 @@ class RollingUpgradeTest {
     waitUntilProbePasses(broker, "/readyz");
   }
 
-  private void rollBackBroker(LocalBroker broker) {
+  private static void rollBackBroker(LocalBroker broker, String previousClassPath) {
     stopBroker(broker);
     Directories.deleteRecursively(broker.getDataDirectory());
     broker.setClassPath(previousClassPath).start();
@@ -225,14 +234,14 @@ class RollingUpgradeTest {
     waitUntil(
         () -> readStatus(admin).brokers().stream().noneMatch(broker -> broker.release().isEmpty()));
     CompletableFuture<Void> upgrade = admin.upgradeCluster();
-    waitUntil(() -> readStatus(admin).requiredProtocolVersion() == 4);
+    waitUntil(() -> readStatus(admin).requiredProtocolVersion() == 5);
     LocalBroker leader = cluster.getBroker(readStatus(admin).controllerLeaderId() - 1);
     leader.getProcess().kill();
     leader.start();
 
     upgrade.join();
 
-    assertThat(readStatus(admin).featureLevel()).isEqualTo(4);
+    assertThat(readStatus(admin).featureLevel()).isEqualTo(5);
     waitUntilProbePasses(leader, "/readyz");
   }
 
