@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tiller.cli.common.AttachedValueParser;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
+import dev.tiller.cli.common.HeaderArguments;
 import dev.tiller.cli.common.InputFiles;
 import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Message;
@@ -18,8 +19,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -66,7 +67,7 @@ public final class SendCommand extends ClientCommand {
       names = {"-H", "--header"},
       paramLabel = "NAME=VALUE",
       description = "A header. Repeatable.")
-  private Map<String, String> headers = new LinkedHashMap<>();
+  private List<String> headerArguments = new ArrayList<>();
 
   @Option(
       names = "--delay",
@@ -182,7 +183,7 @@ public final class SendCommand extends ClientCommand {
       throw createUsageError("Give QUEUE and exactly one of BODY, --body-file and --jsonl");
     }
     if (jsonLinesFile != null
-        && (key != null || !headers.isEmpty() || !delay.isZero() || !ttl.isZero())) {
+        && (key != null || !headerArguments.isEmpty() || !delay.isZero() || !ttl.isZero())) {
       throw createUsageError("With --jsonl, put --key, --header, --delay and --ttl into the lines");
     }
     if (idempotencyKey == null
@@ -220,7 +221,7 @@ public final class SendCommand extends ClientCommand {
     String name = Objects.requireNonNull(queue);
     Message message =
         (isTopic ? Message.toTopic(name, key, content) : Message.of(name, key, content))
-            .withHeaders(headers)
+            .withHeaders(HeaderArguments.parseHeaders(headerArguments, this::createUsageError))
             .withDelay(delay)
             .withTtl(ttl);
     message.checkLimits();

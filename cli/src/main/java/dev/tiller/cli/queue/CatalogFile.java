@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** The queues, topics and quotas that a file declares, by name and in its order. */
 record CatalogFile(
     Map<String, QueueOptions> queues, Map<String, Topic> topics, Map<String, QuotaLimits> quotas) {
-  /** {@code subscriptions} has each queue's header filter. */
-  record Topic(
-      @Nullable Duration idempotencyWindow, Map<String, Map<String, String>> subscriptions) {}
+  /** {@code subscriptions} is by the name of the queue. */
+  record Topic(@Nullable Duration idempotencyWindow, Map<String, Subscription> subscriptions) {}
+
+  /** {@code headerEquals} is null if the file omits it. */
+  record Subscription(@Nullable Map<String, String> headerEquals) {}
 
   private static final int MAX_FILE_BYTES = 64 << 20;
   private static final int MAX_ELEMENT_COUNT = 250_000;
@@ -100,7 +102,7 @@ record CatalogFile(
   private static Named<Topic> parseTopic(JsonInput input) throws IOException {
     String name = null;
     Duration window = null;
-    Map<String, Map<String, String>> subscriptions = Map.of();
+    Map<String, Subscription> subscriptions = Map.of();
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
@@ -118,9 +120,9 @@ record CatalogFile(
     return new Named<>(name, new Topic(window, subscriptions));
   }
 
-  private static Named<Map<String, String>> parseSubscription(JsonInput input) throws IOException {
+  private static Named<Subscription> parseSubscription(JsonInput input) throws IOException {
     String queue = null;
-    Map<String, String> filter = Map.of();
+    Map<String, String> filter = null;
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
@@ -131,6 +133,6 @@ record CatalogFile(
         default -> throw input.createUnknownFieldError("queue, header_equals");
       }
     }
-    return new Named<>(queue, filter);
+    return new Named<>(queue, new Subscription(filter));
   }
 }

@@ -50,8 +50,6 @@ final class CatalogPlan {
 
   private record TopicSettings(@Nullable Duration idempotencyWindow) {}
 
-  private record SubscriptionSettings(Map<String, String> headerEquals) {}
-
   private final AdminClient admin;
   private final CatalogFile file;
   private final List<Step> steps = new ArrayList<>();
@@ -89,7 +87,6 @@ final class CatalogPlan {
     }
   }
 
-  /** A queue gets its dead-letter queue in a later step if the file has yet to create that. */
   private void planQueues() {
     Map<String, QueueInfo> current = new HashMap<>();
     for (String name : file.queues().keySet()) {
@@ -99,29 +96,20 @@ final class CatalogPlan {
         existingQueues.add(name);
       }
     }
-    Map<String, String> deferredTargets = new LinkedHashMap<>();
     file.queues()
         .forEach(
             (name, options) -> {
               String target = Objects.requireNonNullElse(options.deadLetterQueue(), "");
               if (!target.isEmpty()) {
                 checkQueueKnown(target, "queue \"" + name + "\"");
-                if (!existingQueues.contains(target)) {
-                  deferredTargets.put(name, target);
-                }
               }
-              addQueueStep(
-                  name,
-                  current.get(name),
-                  deferredTargets.containsKey(name) ? options.withDeadLetterQueue(null) : options);
-              existingQueues.add(name);
             });
-    deferredTargets.forEach(
-        (name, target) -> {
-          QueueOptions options = QueueOptions.DEFAULT.withDeadLetterQueue(target);
-          QueueInfo queue = current.get(name);
-          addQueueStep(name, queue == null ? QueueOptions.DEFAULT : queue, options);
-        });
+    for (QueueWriteOrder.Write write : QueueWriteOrder.orderWrites(file.queues(), current)) {
+      boolean isNew = existingQueues.add(write.queue());
+      QueueInfo queue = current.get(write.queue());
+      addQueueStep(
+          write.queue(), queue == null && !isNew ? QueueOptions.DEFAULT : queue, write.options());
+    }
   }
 
   private void addQueueStep(String name, @Nullable Record current, QueueOptions options) {
@@ -141,18 +129,34 @@ final class CatalogPlan {
     if (current != null) {
       current.subscriptions().forEach(existing -> subscriptions.put(existing.queue(), existing));
     }
+    // A message that moves from one subscription to another matches both in between, not neither.
+    List<Runnable> narrowingSteps = new ArrayList<>();
     topic
         .subscriptions()
         .forEach(
-            (queue, filter) -> {
+            (queue, declared) -> {
               checkQueueKnown(queue, "topic \"" + name + "\"");
-              addStep(
-                  "subscription",
-                  name + "/" + queue,
-                  subscriptions.get(queue),
-                  new SubscriptionSettings(filter),
-                  () -> topics.putSubscription(name, queue, filter));
+              TopicInfo.Subscription existing = subscriptions.get(queue);
+              Map<String, String> filter =
+                  Objects.requireNonNullElse(
+                      declared.headerEquals(),
+                      existing == null ? Map.of() : existing.headerEquals());
+              Runnable addition =
+                  () ->
+                      addStep(
+                          "subscription",
+                          name + "/" + queue,
+                          existing,
+                          new CatalogFile.Subscription(filter),
+                          () -> topics.putSubscription(name, queue, filter));
+              if (existing == null
+                  || existing.headerEquals().entrySet().containsAll(filter.entrySet())) {
+                addition.run();
+              } else {
+                narrowingSteps.add(addition);
+              }
             });
+    narrowingSteps.forEach(Runnable::run);
   }
 
   private void checkQueueKnown(String queue, String referrer) {

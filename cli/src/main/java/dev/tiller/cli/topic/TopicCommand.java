@@ -3,6 +3,7 @@ package dev.tiller.cli.topic;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.DestructiveCommand;
 import dev.tiller.cli.common.Durations;
+import dev.tiller.cli.common.HeaderArguments;
 import dev.tiller.cli.common.Table;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.Page;
@@ -12,7 +13,6 @@ import dev.tiller.gateway.json.TopicJson;
 import dev.tiller.protocol.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -201,11 +201,14 @@ public final class TopicCommand {
     @Option(
         names = {"-H", "--header-equals"},
         paramLabel = "NAME=VALUE",
-        description = "Copy only the messages with this header. Repeatable.")
-    private Map<String, String> filter = new LinkedHashMap<>();
+        description =
+            "Copy only the messages with this header. Repeat it to require several headers.")
+    private List<String> headerArguments = new ArrayList<>();
 
     @Override
     protected void runCommand(TillerClient client) {
+      Map<String, String> filter =
+          HeaderArguments.parseHeaders(headerArguments, this::createUsageError);
       getAdmin(client).putSubscription(topic, queue, filter).join();
       printResult(
           TopicJson.formatSubscription(topic, new TopicInfo.Subscription(queue, filter)),

@@ -29,6 +29,9 @@ public final class Quantities {
   private static final Pattern TERM =
       Pattern.compile("\\G([0-9]{1,18}(?:\\.[0-9]{1,9})?) ?([a-z]+) ?");
 
+  /** Beside another unit, as in {@code 1H30M}, the position shows that M is minutes. */
+  private static final Pattern MINUTES_OR_MONTHS = Pattern.compile("[0-9.]+ ?M");
+
   private Quantities() {}
 
   /** Returns whether {@code text} has a letter, and so is not a plain number. */
@@ -38,10 +41,17 @@ public final class Quantities {
 
   /** Returns a duration in milliseconds, or throws {@link IllegalArgumentException}. */
   public static long parseDurationMs(String text) {
-    return sumTerms(
-        text,
-        DURATION_UNITS,
-        "a whole number of milliseconds, with units (d, h, m, s, ms), such as 30s or 1h30m");
+    long durationMs =
+        sumTerms(
+            text,
+            DURATION_UNITS,
+            "a whole number of milliseconds, with units (d, h, m, s, ms), such as 30s or 1h30m");
+    if (MINUTES_OR_MONTHS.matcher(text.strip()).matches()) {
+      throw new IllegalArgumentException(
+          "\"%s\" can mean minutes or months; write m for minutes, or give days, such as 180d"
+              .formatted(text));
+    }
+    return durationMs;
   }
 
   /** Returns a size in bytes, or throws {@link IllegalArgumentException}. */

@@ -139,16 +139,107 @@ class QueueApplyTest {
     assertThat(result.error()).contains("stopped at queue \"short\"", "lease_ms");
   }
 
+  @Test
+  void runThatStopsLeavesNoTtlWithoutItsDeadLetterQueue() throws IOException {
+    applyCatalog("{'queues': [{'name': 'stop.orders'}]}");
+
+    Result result =
+        applyCatalog(
+            """
+            {'queues': [{'name': 'stop.orders', 'message_ttl_ms': '1s', 'dead_letter_queue': 'stop.dead'},
+                        {'name': 'stop.dead', 'lease_ms': 1}]}
+            """);
+
+    assertThat(result.error()).contains("stopped at queue \"stop.dead\"");
+    assertThat(http.get("/v1/queues/stop.orders").body()).contains("\"message_ttl_ms\":0");
+  }
+
+  @Test
+  void cycleOfNewDeadLetterQueuesStartsWithDefaultSettings() throws IOException {
+    Result result =
+        applyCatalog(
+            """
+            {'queues': [{'name': 'cycle.a', 'message_ttl_ms': '1s', 'dead_letter_queue': 'cycle.b'},
+                        {'name': 'cycle.b', 'message_ttl_ms': '2s', 'dead_letter_queue': 'cycle.a'}]}
+            """);
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.output().lines())
+        .containsExactly(
+            "create queue cycle.a",
+            "create queue cycle.b",
+            "  dead_letter_queue: \"cycle.a\"",
+            "  message_ttl_ms: 2000",
+            "update queue cycle.a",
+            "  dead_letter_queue: null -> \"cycle.b\"",
+            "  message_ttl_ms: null -> 1000");
+  }
+
+  @Test
+  void formerDeadLetterQueueGetsItsTtlAfterItsSourceHasLeftIt() throws IOException {
+    applyCatalog(
+        "{'queues': [{'name': 'move.old'}, {'name': 'move.in', 'dead_letter_queue': 'move.old'}]}");
+
+    Result result =
+        applyCatalog(
+            """
+            {'queues': [{'name': 'move.old', 'message_ttl_ms': '1s'},
+                        {'name': 'move.in', 'dead_letter_queue': 'move.new'}, {'name': 'move.new'}]}
+            """);
+
+    assertThat(result.output().lines().filter(line -> !line.startsWith(" ")))
+        .containsExactly("create queue move.new", "update queue move.in", "update queue move.old");
+  }
+
+  @Test
+  void filterStaysIfOmittedAndIsNarrowedAfterNewSubscriptions() throws IOException {
+    String template =
+        "{'queues': [{'name': 'sub.a'}, {'name': 'sub.b'}],"
+            + " 'topics': [{'name': 'sub.t', 'subscriptions': [%s]}]}";
+    applyCatalog(template.formatted("{'queue': 'sub.a', 'header_equals': {'type': 'x'}}"));
+
+    assertThat(applyCatalog(template.formatted("{'queue': 'sub.a'}")).output()).isEmpty();
+    assertThat(
+            applyCatalog(
+                    template.formatted(
+                        "{'queue': 'sub.a', 'header_equals': {'type': 'y'}}, {'queue': 'sub.b'}"))
+                .output())
+        .containsSubsequence("create subscription sub.t/sub.b", "update subscription sub.t/sub.a");
+    assertThat(applyCatalog(template.formatted("{'queue': 'sub.a', 'header_equals': {}}")).output())
+        .contains("header_equals: {\"type\":\"y\"} -> {}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          topic subscribe input.t input.q -H type=a -H type=b | the header "type" twice
+          send input.q body -H type=a -H type=b | the header "type" twice
+          send input.q body -H type | must be NAME=VALUE
+          queue update input.q --message-ttl 6M | can mean minutes or months
+          """)
+  void ambiguousArgumentIsRefused(String command, String cause) throws IOException {
+    applyCatalog("{'queues': [{'name': 'input.q'}], 'topics': [{'name': 'input.t'}]}");
+
+    Result result = runCommand(command);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.error()).contains(cause);
+  }
+
   /** In {@code catalog}, single quotes stand for double quotes. */
   private Result applyCatalog(String catalog, String... flags) throws IOException {
     Path file = Files.writeString(directory.resolve("catalog.json"), catalog.replace('\'', '"'));
-    String command =
-        "queue apply %s --bootstrap %s %s"
-            .formatted(file, cluster.getBootstrap(), String.join(" ", flags));
+    return runCommand("queue apply %s %s".formatted(file, String.join(" ", flags)).strip());
+  }
+
+  private static Result runCommand(String arguments) {
+    String command = arguments + " --bootstrap " + cluster.getBootstrap();
     StringWriter output = new StringWriter();
     StringWriter error = new StringWriter();
     int exitCode =
-        Tiller.createCommandLine("queue")
+        Tiller.createCommandLine(arguments.split(" ")[0])
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(error))
             .execute(command.split(" "));

@@ -1,0 +1,22 @@
+# `queue apply` deleted messages that its file sent to a dead-letter queue
+
+**Found by** a model tester. A file gave an existing queue a TTL and a dead-letter queue that it declared further down, as the example in the manual does.
+All 2,000 waiting messages were deleted, and the command succeeded.
+
+**Cause.** The plan followed the file's order. It wrote the entry without the missing dead-letter queue, and added that after all other queues.
+In between, and for good if a step failed, the TTL applied without one.
+
+**Fix.** `QueueWriteOrder` makes each entry one write, and writes a dead-letter queue before its sources. A cycle of new queues starts with one that has default settings.
+Two more states in between had the same effect: a former dead-letter queue that got a TTL before its source had left it, and a filter that
+was narrowed before the subscription that takes over its messages existed. Such writes now come last.
+
+| Option | Assessment |
+|---|---|
+| Create all missing queues with defaults, then write the entries | Twice the writes, and a new queue would briefly lack its limits. |
+| One request for the whole file | It needs a new request, and a file can have 250,000 entries. |
+
+A topic and its subscriptions remain separate writes. A send to a new topic reaches only the subscriptions that exist by then, and two filters that are exchanged cannot both be written first.
+
+**Cost.** None. The steps are printed in another order.
+
+**Tests.** `QueueApplyTest`: `runThatStopsLeavesNoTtlWithoutItsDeadLetterQueue`, and the three tests after it.
