@@ -117,7 +117,6 @@ final class QueueShard implements KeyListener {
     this.runtime = runtime;
     this.metadata = metadata;
     catalogBarrier = new CatalogBarrier(runtime, metadata);
-    absorber = new ShardAbsorber(runtime, metadata);
     keys = new KeyTable(runtime, metadata, this);
     states = new KeyStates(runtime, keys);
     editor = new KeyEditor(runtime, metadata, keys, states, loadSampler);
@@ -126,6 +125,7 @@ final class QueueShard implements KeyListener {
     tailTrimmer = new TailTrimmer(runtime, keys, editor.getTails());
     outbox = new Outbox(runtime, metadata);
     sources = new TransferSources(runtime, metadata);
+    absorber = new ShardAbsorber(runtime, metadata, sources);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
     QuotaTracker quotas = new QuotaTracker(runtime, keys.getQueues());
     growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds, quotas);
@@ -285,8 +285,8 @@ final class QueueShard implements KeyListener {
     keys.writeDirtyRows();
     outbox.beforeSeal();
     retirer.beforeSeal();
-    absorber.beforeSeal();
     metadata.writeRow();
+    absorber.beforeSeal();
     editor.publishMetrics();
     leases.publishMetrics();
     runtime.batchGate.beforeSeal();

@@ -48,6 +48,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private LongConsumer onBatchCommitted = batch -> {};
   private LongConsumer onCut = cutNumber -> {};
   private long committedBatch;
+  private long lastBatch = Long.MAX_VALUE;
   private long maxBatchBytes = Long.MAX_VALUE;
   private long largestBatchBytes;
   private boolean sealScheduled;
@@ -189,6 +190,18 @@ public final class InMemoryRowStore extends AbstractRowStore {
     runLater(onStepDown);
   }
 
+  /** No later batch is sealed. The test must replace the service. */
+  @Override
+  public boolean tryRestartService() {
+    lastBatch = getOpenBatch();
+    return true;
+  }
+
+  @Override
+  public boolean tryExtendRange(long endKey, long rangeVersion) {
+    return tryRestartService();
+  }
+
   @Override
   public long requestCommit() {
     useOpenBatch();
@@ -295,7 +308,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
     if (stopped) {
       throw new IllegalStateException("the store was used after leadership ended");
     }
-    if (!sealScheduled) {
+    if (!sealScheduled && getOpenBatch() <= lastBatch) {
       sealScheduled = true;
       runLater(this::sealBatch);
     }

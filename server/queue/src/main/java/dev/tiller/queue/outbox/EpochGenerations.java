@@ -35,8 +35,15 @@ public final class EpochGenerations {
     if (request.getNewGeneration() == 0) {
       answer.run();
     } else {
-      outbox.raiseEpoch((long) request.getNewGeneration() << COUNTER_BITS);
-      store.afterCommit(() -> outbox.answerWhenAllStored(call, answer));
+      // A record for a deleted queue must never travel in the new generation, because the shard
+      // that absorbs its range recognizes a late copy only by its generation.
+      int generation = request.getNewGeneration();
+      outbox.answerWhenAllStored(call, () -> startGeneration(call, generation, answer));
     }
+  }
+
+  private void startGeneration(Call call, int generation, Runnable answer) {
+    outbox.raiseEpoch((long) generation << COUNTER_BITS);
+    store.afterCommit(() -> outbox.answerWhenAllStored(call, answer));
   }
 }

@@ -185,7 +185,7 @@ public final class TransferSources {
   /**
    * Refuses the generations below {@code minGeneration}, and deletes the rows that only they used.
    */
-  void trimWatermarks(int minGeneration) {
+  public void trimWatermarks(int minGeneration) {
     if (minGeneration <= shardRow.getMinSourceGeneration()) {
       return;
     }

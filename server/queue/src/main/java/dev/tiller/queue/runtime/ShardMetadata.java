@@ -6,6 +6,7 @@ import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.rows.ShardRowOrBuilder;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's counters, secret and clock: one row, which every batch rewrites. */
@@ -126,6 +127,11 @@ public final class ShardMetadata {
 
   /** Writes the row to the open batch. */
   public void writeRow() {
+    writeRow(UnaryOperator.identity());
+  }
+
+  /** Writes the result of {@code amendment}, which only a later service reads. */
+  public void writeRow(UnaryOperator<ShardRow> amendment) {
     issuers.trimIssuers();
     clock.logClock();
     row.setCutNumber(runtime.store.getCutClock().getNumber());
@@ -135,7 +141,8 @@ public final class ShardMetadata {
     // A successor keeps the elapsed part of this tick. Otherwise frequent elections stop the clock.
     long tickClockMs = row.getTickClockMs();
     row.setTickClockMs(getPreciseTickClockMs());
-    runtime.store.put(getRowKey(runtime.range.start()), row.build().toByteString());
+    runtime.store.put(
+        getRowKey(runtime.range.start()), amendment.apply(row.build()).toByteString());
     row.setTickClockMs(tickClockMs);
   }
 
