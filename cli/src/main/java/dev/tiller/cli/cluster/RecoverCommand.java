@@ -151,28 +151,24 @@ final class RecoverCommand extends DestructiveCommand {
     try (ForcedRecovery recovery = ForcedRecovery.open(paths, this::printProgress)) {
       Map<String, Instant> modificationTimes = recovery.readModificationTimes();
       RecoveryReportText.formatAges(modificationTimes, Instant.now()).forEach(this::printText);
-      while (true) {
-        try {
-          RecoveryPlan plan = recovery.createPlan(replicaCount);
-          if (!addresses.isEmpty()) {
-            plan.checkBrokerCount(addresses.size());
-          }
-          InPlaceRecovery inPlace = isInPlace ? plan.planInPlace() : null;
-          InPlaceRecovery.Summary summary = inPlace == null ? null : inPlace.getSummary();
-          RecoveryReportText.formatLines(plan.getReport(), exportDirectory)
-              .forEach(this::printText);
-          if (summary != null) {
-            RecoveryReportText.formatLines(summary).forEach(this::printText);
-          }
-          return new Outcome(
-              plan.getReport(),
-              modificationTimes,
-              location == null ? null : writeBackup(plan, inPlace, location),
-              summary);
-        } catch (DamagedReplicaException e) {
-          printNotice("Choosing other replicas, because " + e.getMessage());
-        }
+      RecoveryPlan plan = recovery.createPlan(replicaCount, isInPlace, this::printProgress);
+      if (!addresses.isEmpty()) {
+        plan.checkBrokerCount(addresses.size());
       }
+      InPlaceRecovery inPlace = isInPlace ? plan.planInPlace() : null;
+      InPlaceRecovery.Summary summary = inPlace == null ? null : inPlace.getSummary();
+      RecoveryReportText.formatLines(plan.getReport(), exportDirectory).forEach(this::printText);
+      if (summary != null) {
+        RecoveryReportText.formatLines(summary).forEach(this::printText);
+      }
+      return new Outcome(
+          plan.getReport(),
+          modificationTimes,
+          location == null ? null : writeBackup(plan, inPlace, location),
+          summary);
+    } catch (DamagedReplicaException e) {
+      throw new IOException(
+          e.getMessage() + ". The printed list no longer holds, so run the command again", e);
     }
   }
 
@@ -202,6 +198,9 @@ final class RecoverCommand extends DestructiveCommand {
       printText("  tiller dev --data-dir NEW_DIR " + options);
       printText("  tiller cluster init ADDRESS... " + options);
       return null;
+    }
+    if (replicaCount != 0) {
+      options += " --replicas " + replicaCount;
     }
     printNotice(
         "Restoring it. After a failure, continue with: tiller cluster init %s %s"

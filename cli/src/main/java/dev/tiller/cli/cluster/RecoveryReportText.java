@@ -2,6 +2,7 @@ package dev.tiller.cli.cluster;
 
 import dev.tiller.cli.common.Durations;
 import dev.tiller.cli.common.Table;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.recovery.InPlaceRecovery;
 import dev.tiller.recovery.RecoveryReport;
 import dev.tiller.recovery.RecoveryReport.AffectedQueue;
@@ -101,27 +102,54 @@ final class RecoveryReportText {
           "Queues whose names and settings are lost become: "
               + String.join(", ", report.createdQueues()));
     }
+    if (report.shards().stream()
+        .anyMatch(
+            shard ->
+                shard.directory() == null && shard.shardId() != RouteKeys.CONTROLLER_SHARD_ID)) {
+      lines.add(
+          "Named producers of a shard without a replica restart at sequence 1. Resend nothing for them unless its queue has lost it.");
+    }
     if (report.queues().isEmpty()) {
       lines.add("No queue loses or repeats a message.");
       return;
     }
-    Table table = new Table().addRow("QUEUE", "MAY LOSE", "MAY REPEAT");
+    Table table = new Table().addRow("QUEUE", "MAY LOSE", "MAY REPEAT", "POSITION");
     for (AffectedQueue queue : report.queues()) {
-      switch (queue.loss()) {
-        case NONE -> table.addRow(queue.name(), "nothing", "its last messages");
-        case RECENT ->
-            table.addRow(
-                queue.name(), "its last messages and commits", "its last messages and commits");
-        case WHOLE_SHARD ->
-            table.addRow(
-                queue.name(),
-                "ALL messages and states of a shard",
-                "its last messages and commits");
-      }
+      table.addRow(
+          queue.name(), describeLoss(queue), describeRepeats(queue), describePosition(queue));
     }
     lines.addAll(formatTable(table));
     lines.add("");
     lines.add(
-        "A lost message has no outputs, and a repeated one has them twice. Other queues are otherwise exact.");
+        "An upstream queue's last outputs may be lost. A lost message has no outputs, and a repeated one has them twice.");
+    lines.add("Other queues are exact, until they get outputs of a listed queue.");
+  }
+
+  private static String describeLoss(AffectedQueue queue) {
+    return switch (queue.loss()) {
+      case NONE -> "nothing";
+      case COMMITS -> "its last commits";
+      case IF_DELETED ->
+          "anything if it was just deleted"
+              + (queue.mayRepeat() ? ", else its last messages and commits" : "");
+      case RECENT -> "its last messages and commits";
+      case WHOLE_SHARD -> "ALL messages and states of a shard";
+    };
+  }
+
+  private static String describeRepeats(AffectedQueue queue) {
+    if (!queue.mayRepeat()) {
+      return "nothing";
+    }
+    return queue.loss() == RecoveryReport.Loss.NONE
+        ? "its last messages"
+        : "its last messages and commits";
+  }
+
+  private static String describePosition(AffectedQueue queue) {
+    if (queue.upstream()) {
+      return queue.downstream() ? "upstream and downstream" : "upstream";
+    }
+    return queue.downstream() ? "downstream" : "";
   }
 }

@@ -210,7 +210,8 @@ final class QueueShard implements KeyListener {
     components.forEach(component -> tables.addAll(component.getTables()));
     quotas.addTables(tables);
     components.add(
-        new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions, tables));
+        new DeletedQueueCleaner(
+            runtime, metadata, keys.getQueues(), purger, subscriptions, tables));
   }
 
   private void registerHandlers() {

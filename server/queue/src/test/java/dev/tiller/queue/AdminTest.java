@@ -30,6 +30,9 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.Tables;
 import java.util.Collections;
 import java.util.List;
@@ -184,6 +187,20 @@ class AdminTest {
         .allMatch(table -> cluster.getShard(DISPATCH).countRows(table) == 0);
     assertThat(worker.commit(commit).getFinalResponse().getCommit().getDuplicate()).isTrue();
     assertThat(getFailureCode(worker.commit(uncommitted))).isEqualTo(FailureCode.LEASE_EXPIRED);
+  }
+
+  @Test
+  void shardLogsTheVersionOfADeletionWhoseRowsItRemoves() {
+    cluster.sendMessages(DISPATCH, "k", "1");
+
+    cluster.catalog.deleteQueue(DISPATCH);
+    cluster.loop.advanceMs(TIMING.tickMs());
+
+    TestShard shard = cluster.getShard(DISPATCH);
+    ByteString row = shard.rows.get(ShardMetadata.getRowKey(shard.range.start()));
+    assertThat(RowCodec.parseRow(ShardRow.parser(), row).getMinCatalogVersion())
+        .isPositive()
+        .isEqualTo(cluster.catalog.getQueueDeletionVersion());
   }
 
   @Test

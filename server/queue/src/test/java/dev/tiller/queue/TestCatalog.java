@@ -129,4 +129,9 @@ public final class TestCatalog implements Catalog {
   public long getDeletionCount() {
     return deletedIds.size();
   }
+
+  @Override
+  public long getQueueDeletionVersion() {
+    return deletedIds.size();
+  }
 }

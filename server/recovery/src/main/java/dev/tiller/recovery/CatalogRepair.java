@@ -56,6 +56,11 @@ final class CatalogRepair {
     return metadata;
   }
 
+  /** Returns the version before any repair. */
+  long getSurvivingVersion() {
+    return survivingVersion;
+  }
+
   List<String> getCreatedQueueNames() {
     return createdQueueNames;
   }

@@ -44,13 +44,14 @@ public final class ForcedRecovery implements AutoCloseable {
   }
 
   /**
-   * Chooses among the replicas that are not known to be damaged.
+   * Chooses among the undamaged replicas, and reads every row that the plan's execution reads.
    *
    * @param replicaCount that of the new cluster, or 0 for the restore's default
-   * @throws DamagedReplicaException if another plan is needed
+   * @param isInPlace whether {@link RecoveryPlan#planInPlace} follows
    */
-  public RecoveryPlan createPlan(int replicaCount) throws IOException {
-    return new RecoveryPlan(survey, replicaCount);
+  public RecoveryPlan createPlan(
+      int replicaCount, boolean isInPlace, Consumer<String> progressListener) throws IOException {
+    return RecoveryPlan.createCheckedPlan(survey, replicaCount, isInPlace, progressListener);
   }
 
   /** Returns when each directory was last written, unless copying it has reset that time. */

@@ -98,7 +98,7 @@ public final class InPlaceRecovery {
   /**
    * Writes the new catalog and the rebuilt shards, and returns their ID in {@code location}.
    *
-   * @throws DamagedReplicaException if another plan is needed
+   * @throws DamagedReplicaException if a replica has been damaged since the plan's check
    */
   public String writeFiles(BackupLocation location, Consumer<String> progressListener)
       throws IOException {

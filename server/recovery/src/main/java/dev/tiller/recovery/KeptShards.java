@@ -27,6 +27,8 @@ final class KeptShards {
       shard.isKept =
           shard.lagReason == null
               && !shard.hasLostWatermarks
+              // In a kept shard, the lease of an undone commit would expire and use an attempt.
+              && !shard.mayUndoCommits
               && !refusesASource(layout, shard)
               && shard.getRow().getRetiredVersion() == 0
               && !sharesRecountedQueue(layout, shard)

@@ -9,17 +9,13 @@ import dev.tiller.backup.ShardWriter;
 import dev.tiller.backup.format.ShardBackup;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BrokerRecord;
-import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.recovery.RecoveryReport.AffectedQueue;
 import dev.tiller.recovery.RecoveryReport.LaggingShard;
-import dev.tiller.recovery.RecoveryReport.Loss;
 import dev.tiller.shard.Row;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,16 +38,40 @@ public final class RecoveryPlan {
     ClusterMetadata metadata = catalog.getMetadata();
     layout = ReplicaChooser.planShards(survey, controller, metadata);
     catalog.inspectVersions(layout);
+    QueueEffects effects = new QueueEffects(layout, metadata);
     ShardLayout.readShards(
         layout.getQueueShards(),
         shard -> shard.source,
         (shard, rows) -> {
           TransferRepair.inspectWatermarks(layout, shard, rows);
+          effects.inspectShard(shard, rows);
+          HoldRepair.inspectHolds(layout, shard, rows);
           catalog.addUnknownQueues(layout, shard, rows);
           QueueRowRepair.inspectCounts(shard, rows);
         });
     catalog.finishCluster(replicaCount);
-    report = createReport();
+    report = createReport(effects.listQueues(catalog.getSurvivingVersion()));
+  }
+
+  /**
+   * Returns a plan after reading every row that its execution reads. Damage shows only then, and
+   * changes the plan.
+   */
+  static RecoveryPlan createCheckedPlan(
+      Survey survey, int replicaCount, boolean isInPlace, Consumer<String> progressListener)
+      throws IOException {
+    while (true) {
+      try {
+        RecoveryPlan plan = new RecoveryPlan(survey, replicaCount);
+        if (isInPlace) {
+          plan.planInPlace();
+        }
+        plan.checkRows(progressListener);
+        return plan;
+      } catch (DamagedReplicaException e) {
+        // The replica has recorded its damage, which the next plan lists.
+      }
+    }
   }
 
   public RecoveryReport getReport() {
@@ -61,7 +81,7 @@ public final class RecoveryPlan {
   /**
    * Writes the backup from which the new cluster is restored, and returns its ID.
    *
-   * @throws DamagedReplicaException if another plan is needed
+   * @throws DamagedReplicaException if a replica has been damaged since the plan's check
    */
   public String writeBackup(BackupLocation location, Consumer<String> progressListener)
       throws IOException {
@@ -115,7 +135,18 @@ public final class RecoveryPlan {
     }
   }
 
-  private RecoveryReport createReport() {
+  private void checkRows(Consumer<String> progressListener) throws IOException {
+    ShardLayout.readShards(
+        layout.getQueueShards().stream().filter(shard -> !shard.isKept).toList(),
+        shard -> shard.source,
+        (shard, rows) -> {
+          progressListener.accept("Checking the rows of shard " + shard.shardId);
+          new ShardRepair(layout, shard, rows).scanTables().forEach(row -> {});
+        });
+    exportRows(RowExporter.Sink.DISCARD);
+  }
+
+  private RecoveryReport createReport(List<AffectedQueue> affectedQueues) {
     ClusterMetadata metadata = catalog.getMetadata();
     List<LaggingShard> laggingShards = new ArrayList<>();
     for (ShardPlan shard : layout.getShards()) {
@@ -126,14 +157,6 @@ public final class RecoveryPlan {
       }
     }
     laggingShards.sort(Comparator.comparingInt(LaggingShard::shardId));
-    List<AffectedQueue> affectedQueues = new ArrayList<>();
-    for (QueueRecord queue : metadata.getQueues().values()) {
-      Collection<ShardPlan> shards = layout.listShardsOfQueue(queue.getQueue().getQueueId());
-      Loss loss = Collections.max(shards.stream().map(RecoveryPlan::getLoss).toList());
-      if (loss != Loss.NONE || shards.stream().anyMatch(shard -> shard.mayStoreRepeats)) {
-        affectedQueues.add(new AffectedQueue(queue.getQueue().getName(), loss));
-      }
-    }
     return new RecoveryReport(
         metadata.getCluster().getClusterId(),
         metadata.getBrokers().stream()
@@ -182,12 +205,5 @@ public final class RecoveryPlan {
         "the cluster has %s replicas, but --brokers has %s addresses; add brokers, or lower the count with --replicas",
         replicaCount,
         brokerCount);
-  }
-
-  private static Loss getLoss(ShardPlan shard) {
-    if (shard.source == null) {
-      return Loss.WHOLE_SHARD;
-    }
-    return shard.lagReason == null ? Loss.NONE : Loss.RECENT;
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards those that may lack committed entries
  * @param metadataMayBeBehind the last changes of queues, settings and tokens may be undone
  * @param createdQueues the names given to the queues that only the shards know
- * @param queues those that may lose or repeat something, by name
+ * @param queues those that are not known to be exact, by name
  */
 public record RecoveryReport(
     String oldClusterId,
@@ -33,14 +33,25 @@ public record RecoveryReport(
   public record LaggingShard(
       int shardId, @Nullable String directory, String reason, boolean exported) {}
 
-  /** A queue that may lose something, or whose messages may be stored or committed twice. */
-  public record AffectedQueue(String name, Loss loss) {}
+  /**
+   * A queue that is not known to be exact.
+   *
+   * @param mayRepeat its last messages may be stored twice, or committed again
+   * @param upstream a shard that may be behind may have lost outputs of its commits
+   * @param downstream it gets outputs, maybe through other queues, of a shard that may be behind
+   */
+  public record AffectedQueue(
+      String name, Loss loss, boolean mayRepeat, boolean upstream, boolean downstream) {}
 
-  /** What a queue may lose. */
+  /** What a queue may lose of its own messages and states. */
   public enum Loss {
     NONE,
+    /** Its last commits, whose messages are delivered again. */
+    COMMITS,
     /** Its last messages and commits. */
     RECENT,
+    /** Anything, if a lost change of the catalog was its deletion. */
+    IF_DELETED,
     /** The messages and states of all keys in some of its shards. */
     WHOLE_SHARD
   }

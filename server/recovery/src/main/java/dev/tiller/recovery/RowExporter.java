@@ -28,6 +28,16 @@ import java.util.Map;
 public final class RowExporter {
   /** Receives each key's messages in order, and then the states. */
   public interface Sink {
+    Sink DISCARD =
+        new Sink() {
+          @Override
+          public void writeMessage(
+              String queue, ByteString key, List<Header> headers, ByteString body, long delayMs) {}
+
+          @Override
+          public void writeState(String queue, ByteString key, ByteString state) {}
+        };
+
     /** Takes an empty {@code key} for an unkeyed message, and a {@code delayMs} from now. */
     void writeMessage(
         String queue, ByteString key, List<Header> headers, ByteString body, long delayMs)

@@ -1,6 +1,7 @@
 package dev.tiller.recovery;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.outbox.EpochGenerations;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.shard.KeyRange;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class ShardPlan {
 
   /** It has records of a source that may send or commit them again. */
   boolean mayStoreRepeats;
+
+  /** It has prepared commits that may be confirmed, although their destination lacks them. */
+  boolean mayUndoCommits;
 
   /** The highest position of its outbox that another shard knows. */
   long maxKnownPosition;
@@ -59,6 +63,15 @@ final class ShardPlan {
   boolean needsRecount() {
     return !isController()
         && (source == null || source.isIncomplete() || !getSourceRange().equals(range));
+  }
+
+  /**
+   * Returns whether a merge may have deleted some of its watermarks. Unlike the epoch, {@code
+   * min_source_generation} does not survive a restore.
+   */
+  boolean mayLackWatermarks() {
+    return getRow().getMinSourceGeneration() > 0
+        || EpochGenerations.getGeneration(getRow().getEpoch()) > 0;
   }
 
   /** Returns the stored shard row, or the default instance. */

@@ -76,6 +76,7 @@ final class ShardRepair {
     ShardRow.Builder row =
         shard.storedRow == null ? ShardMetadata.createFirstRow() : shard.storedRow.toBuilder();
     TransferRepair.raisePositions(shard, row);
+    HoldRepair.claimRetiredKeys(shard, row);
     if (queueRows != null) {
       row.setParkedKeyCount(QueueRowRepair.sumParkedKeys(queueRows) - getKeptParkedKeyError());
     }

@@ -132,8 +132,7 @@ final class TransferRepair {
    * Omits those of retired sources. A shard that is cut from its parent inherits the watermarks, as
    * in a split.
    */
-  private static Iterable<Row> scanWatermarks(
-      ShardLayout layout, ShardPlan destination, RowScanner rows) {
+  static Iterable<Row> scanWatermarks(ShardLayout layout, ShardPlan destination, RowScanner rows) {
     long startKey = destination.getSourceRange().start();
     return Iterables.filter(
         rows.scanTable(Tables.WATERMARK, new KeyRange(startKey, startKey + 1)),

@@ -3,6 +3,7 @@ package dev.tiller.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.DirectoryLocation;
 import dev.tiller.controller.metadata.ClusterMetadata;
@@ -97,6 +98,7 @@ class InPlaceRecoveryTest extends RecoveryFixture {
         "unknown split",
         "retirement",
         "later generation",
+        "undone commit",
         "move"
       })
   void shardThatIsNotIntactIsRebuilt(String cause) throws IOException {
@@ -113,6 +115,11 @@ class InPlaceRecoveryTest extends RecoveryFixture {
         ShardRow.Builder row = SHARD_ROW.toBuilder().setEpoch(1L << 32);
         putRow(2, RowKey.of(Tables.SHARD, MIDDLE.start()), row.build());
         putRow(3, RowKey.of(Tables.SHARD, RIGHT.start()), row.setMinSourceGeneration(1).build());
+      }
+      case "undone commit" -> {
+        ByteString prepare = encodePrepare(15, createRowKey(Tables.KEY, RIGHT_KEY, "k"), LEFT_KEY);
+        RowKey key = Tables.createKey(Tables.OUTBOX, RIGHT.start(), 15);
+        listReplicas(3).forEach(replica -> replica.rows.put(key, prepare));
       }
       case "missing replica" -> brokers.get(2).replicas.remove(3);
       case "former member" -> spareBroker.addReplica(3, RIGHT).lastIndex = 100;

@@ -101,7 +101,7 @@ class LostSplitTest extends RecoveryFixture {
         .containsExactly(3L, 0L, true);
     assertThat(getRecoveredQueueRow(SPLIT_KEY).getMessageCount()).isEqualTo(2);
     assertThat(recoveredRows).doesNotContainKey(prepareKey);
-    assertThat(listAffectedQueues()).containsExactly("left:RECENT");
+    assertThat(listAffectedQueues()).containsExactly("left:RECENT", "right:NONE");
   }
 
   @Test

@@ -167,7 +167,9 @@ abstract class RecoveryFixture {
   void recoverInPlace() throws IOException {
     DirectoryLocation location = new DirectoryLocation(backupDirectory);
     String recoveryId =
-        new RecoveryPlan(surveyBrokers(), 0).planInPlace().writeFiles(location, progress -> {});
+        RecoveryPlan.createCheckedPlan(surveyBrokers(), 0, true, progress -> {})
+            .planInPlace()
+            .writeFiles(location, progress -> {});
     readRows(BackupReader.findBackup(location, recoveryId).orElseThrow());
   }
 
@@ -222,6 +224,10 @@ abstract class RecoveryFixture {
    * #RIGHT_KEY}.
    */
   static ByteString encodePrepare(long position, RowKey owner) {
+    return encodePrepare(position, owner, RIGHT_KEY);
+  }
+
+  static ByteString encodePrepare(long position, RowKey owner, long outputRouteKey) {
     BufferWriter writer = BufferWriter.createOnHeap();
     writer.writeByte(2);
     writer.writeVarlong(position);
@@ -230,7 +236,7 @@ abstract class RecoveryFixture {
     writer.writeLong(owner.routeKey());
     writer.writeVarint(owner.suffix().size());
     writer.writeBytes(owner.suffix());
-    writer.writeLong(RIGHT_KEY);
+    writer.writeLong(outputRouteKey);
     writer.writeVarlong(7);
     writer.writeVarint(1);
     writer.writeShort(0);

@@ -197,6 +197,15 @@ class ReplicaChoiceTest extends RecoveryFixture {
   }
 
   @Test
+  void damageOfTheLastReplicaIsListedBeforeAnythingIsWritten() throws IOException {
+    listReplicas(1).forEach(replica -> replica.damagedTable = Tables.MESSAGE);
+
+    report = RecoveryPlan.createCheckedPlan(surveyBrokers(), 0, false, progress -> {}).getReport();
+
+    assertThat(listAffectedQueues()).containsExactly("left:WHOLE_SHARD");
+  }
+
+  @Test
   void damagedShardsOfOneDirectoryShareALine() throws IOException {
     getReplica(1, 1).damagedTable = Tables.SHARD;
     getReplica(1, 2).damagedTable = Tables.SHARD;

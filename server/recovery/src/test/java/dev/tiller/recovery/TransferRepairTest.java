@@ -72,7 +72,10 @@ class TransferRepairTest extends RecoveryFixture {
 
     recoverCluster();
 
-    assertThat(listAffectedQueues()).containsExactly("left:RECENT");
+    assertThat(report.queues())
+        .filteredOn(RecoveryReport.AffectedQueue::mayRepeat)
+        .map(RecoveryReport.AffectedQueue::name)
+        .containsExactly("left");
   }
 
   @ParameterizedTest

@@ -78,6 +78,11 @@ public interface Catalog {
   /** Returns a number that changes whenever a queue is deleted. */
   long getDeletionCount();
 
+  /** Returns a version that includes every deletion that {@link #isDeleted} has reported. */
+  default long getQueueDeletionVersion() {
+    return 0;
+  }
+
   /** Returns whether this copy has the controller's changes up to {@code version}. */
   boolean hasVersion(long version);
 

@@ -89,6 +89,11 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   }
 
   @Override
+  public long getQueueDeletionVersion() {
+    return cache.getQueueDeletionVersion();
+  }
+
+  @Override
   public long getHeapBytes() {
     return cache.getHeapBytes();
   }

@@ -81,6 +81,7 @@ public final class ClusterMetadata implements Catalog {
   private volatile Quotas quotas = Quotas.NONE;
   private volatile long version;
   private volatile long minFencingToken;
+  private volatile long queueDeletionVersion;
   private volatile boolean hasTopics;
   private final AtomicLong heapBytes = new AtomicLong();
 
@@ -96,15 +97,21 @@ public final class ClusterMetadata implements Catalog {
     if (update.getVersion() <= version) {
       return false;
     }
-    if (update.snapshot()) {
-      removeRecordsAbsentFrom(update.records());
-    }
     boolean queueDeleted = update.snapshot();
     ClusterRecord newCluster = cluster;
+    long deletionVersion = queueDeletionVersion;
     for (MetadataRecord record : update.records()) {
       if (record.hasCluster() && record.getVersion() > version) {
         newCluster = record.getCluster();
+      } else if (record.getDeleted() && record.hasQueue()) {
+        deletionVersion = Math.max(deletionVersion, record.getVersion());
       }
+    }
+    // Published before a queue is removed. A snapshot has no tombstones up to the horizon.
+    queueDeletionVersion =
+        Math.max(deletionVersion, update.snapshot() ? newCluster.getTombstoneHorizon() : 0);
+    if (update.snapshot()) {
+      removeRecordsAbsentFrom(update.records());
     }
     // Published before the queues, so that it applies to the first grant of a new one.
     minFencingToken = newCluster.getMinFencingToken();
@@ -343,6 +350,11 @@ public final class ClusterMetadata implements Catalog {
   @Override
   public long getDeletionCount() {
     return deletionCount.get();
+  }
+
+  @Override
+  public long getQueueDeletionVersion() {
+    return queueDeletionVersion;
   }
 
   @Override

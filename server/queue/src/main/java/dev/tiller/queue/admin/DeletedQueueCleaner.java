@@ -3,7 +3,9 @@ package dev.tiller.queue.admin;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ShardComponent;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableDescriptor;
 import dev.tiller.queue.runtime.TableScan;
@@ -24,6 +26,7 @@ public final class DeletedQueueCleaner implements ShardComponent {
       new ArrayList<>(List.of(Tables.DELAYED_MESSAGE, Tables.KEY));
 
   private final ShardRuntime runtime;
+  private final ShardRow.Builder shardRow;
   private final QueueTable queues;
   private final QueuePurger purger;
   private final Subscriptions subscriptions;
@@ -34,11 +37,13 @@ public final class DeletedQueueCleaner implements ShardComponent {
   /** Creates a cleaner of the messages and of those {@code tables} that belong to queues. */
   public DeletedQueueCleaner(
       ShardRuntime runtime,
+      ShardMetadata metadata,
       QueueTable queues,
       QueuePurger purger,
       Subscriptions subscriptions,
       List<TableDescriptor> tables) {
     this.runtime = runtime;
+    shardRow = metadata.getRow();
     this.queues = queues;
     this.purger = purger;
     this.subscriptions = subscriptions;
@@ -80,6 +85,9 @@ public final class DeletedQueueCleaner implements ShardComponent {
     while (rows.hasNext()) {
       RowKey queueKey = rows.next().key();
       if (runtime.catalog.isDeleted(RouteKeys.getQueueId(queueKey.routeKey()))) {
+        // No later leader then serves the rest, and a recovery that loses the deletion notices it.
+        shardRow.setMinCatalogVersion(
+            Math.max(shardRow.getMinCatalogVersion(), runtime.catalog.getQueueDeletionVersion()));
         runtime.store.afterCommit(
             () ->
                 deleteQueueRows(
