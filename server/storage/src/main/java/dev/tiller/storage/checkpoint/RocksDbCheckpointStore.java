@@ -135,7 +135,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   public static RocksDbCheckpointStore open(
       Path directory, RocksDbSettings settings, MeterRegistry registry) {
     RocksDbLibrary.loadLibrary(directory);
-    ManifestVerifier.verifyManifest(directory);
+    ManifestVerifier.verifyManifest(directory).ifPresent(TornManifest::truncateFile);
     TableFileBatch.deleteFiles(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     options
