@@ -301,6 +301,29 @@ final class Leader {
         .toList();
   }
 
+  long findIndexHeldWithout(int followerId) {
+    Membership membership = log.getMembership();
+    long durableIndex = log.getDurableIndex();
+    if (Quorum.requiresAllVoters(membership)) {
+      return durableIndex;
+    }
+    return Arrays.stream(replicators)
+        .mapToLong(replicator -> Math.min(durableIndex, replicator.getProgress().getMatchIndex()))
+        .filter(
+            index ->
+                hasQuorum(
+                    membership,
+                    replicator -> {
+                      FollowerProgress progress = replicator.getProgress();
+                      return progress.getId() != followerId
+                          && progress.isActive()
+                          && progress.isVerified()
+                          && progress.getMatchIndex() >= index;
+                    }))
+        .max()
+        .orElse(0);
+  }
+
   /** Only an entry of the current term commits by counting; earlier ones commit with it. */
   private void commitIfAcknowledged(long index) {
     if (index <= log.getCommitIndex() || index < firstIndex) {

@@ -274,6 +274,15 @@ public final class RaftNode {
     return leader != null && leader.updateDemotion(isAbsent);
   }
 
+  /**
+   * Returns the highest index that a quorum of active, verified voters other than {@code
+   * followerId} has flushed. It is 0 if there is no such quorum or this replica does not lead. Of
+   * two voters, the leader suffices.
+   */
+  public long findIndexHeldWithout(int followerId) {
+    return leader == null ? 0 : leader.findIndexHeldWithout(followerId);
+  }
+
   /** Reports evidence that {@code replicaId} runs, which prevents or ends its demotion. */
   public void recordPresence(int replicaId) {
     if (leader != null) {

@@ -6,34 +6,53 @@ import java.util.function.LongSupplier;
 
 /**
  * Times the silence of each peer across all shards, so that neither an election nor a split delays
- * a demotion. A peer that refuses connections has probably exited, and would return unverified, so
- * it is absent after half of the delay. See {@code journal/voter-demotion.md}. Thread-safe.
+ * a demotion. Only the time in which this broker expects frames counts: two followers exchange
+ * none. A peer that refuses connections has probably exited, and would return unverified, so it is
+ * absent after half of the delay. See {@code journal/voter-demotion.md}. Thread-safe.
  */
 final class AbsentPeers {
-  private final Map<Integer, Long> deadlinesMsByPeer = new ConcurrentHashMap<>();
+  /** The election timeouts for which a silence continues without an expectation. */
+  private static final int MAX_GAP_TIMEOUT_COUNT = 2;
+
+  private record Silence(long deadlineMs, long lastExpectationMs) {}
+
+  private final Map<Integer, Silence> silencesByPeer = new ConcurrentHashMap<>();
   private final LongSupplier monotonicMs;
   private final long delayMs;
+  private final long maxGapMs;
 
   AbsentPeers(ReplicationSettings settings, LongSupplier monotonicMs) {
     this.monotonicMs = monotonicMs;
     delayMs = (long) settings.raft().demotionTicks() * settings.tickMs();
+    maxGapMs = (long) MAX_GAP_TIMEOUT_COUNT * settings.raft().electionTicks() * settings.tickMs();
   }
 
   void recordFrame(int brokerId) {
-    if (!deadlinesMsByPeer.isEmpty()) {
-      deadlinesMsByPeer.remove(brokerId);
-    }
+    silencesByPeer.remove(brokerId);
   }
 
-  void recordSuspicion(int brokerId) {
-    deadlinesMsByPeer.merge(brokerId, monotonicMs.getAsLong() + delayMs, Math::min);
+  /** Call it at each tick for a leader's followers and for a follower's leader. */
+  void recordExpectation(int brokerId) {
+    continueSilence(brokerId, delayMs);
   }
 
   void recordRefusal(int brokerId) {
-    deadlinesMsByPeer.merge(brokerId, monotonicMs.getAsLong() + delayMs / 2, Math::min);
+    continueSilence(brokerId, delayMs / 2);
   }
 
   boolean isAbsent(int brokerId) {
-    return monotonicMs.getAsLong() >= deadlinesMsByPeer.getOrDefault(brokerId, Long.MAX_VALUE);
+    Silence silence = silencesByPeer.get(brokerId);
+    return silence != null && silence.lastExpectationMs() >= silence.deadlineMs();
+  }
+
+  private void continueSilence(int brokerId, long maxRemainingMs) {
+    long nowMs = monotonicMs.getAsLong();
+    silencesByPeer.merge(
+        brokerId,
+        new Silence(nowMs + maxRemainingMs, nowMs),
+        (earlier, started) ->
+            nowMs - earlier.lastExpectationMs() > maxGapMs
+                ? started
+                : new Silence(Math.min(earlier.deadlineMs(), started.deadlineMs()), nowMs));
   }
 }

@@ -9,7 +9,6 @@ import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.PresenceReport;
 import io.micrometer.core.instrument.Counter;
 import java.util.function.BiConsumer;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,14 +21,23 @@ record DemotionDriver(
     int shardId,
     RaftNode node,
     IntSupplier featureLevel,
-    IntPredicate isBrokerAbsent,
+    AbsentPeers absentPeers,
     Counter demotions,
     BiConsumer<Integer, PeerMessage.Builder> messageSender) {
   private static final Logger LOG = LoggerFactory.getLogger(DemotionDriver.class);
 
+  /** Call it at each tick. A leader has an entry for itself too, which nothing reads. */
+  void recordExpectedPeers() {
+    if (node.getRole() == Role.LEADER) {
+      node.getMembership().getVotersList().forEach(absentPeers::recordExpectation);
+    } else if (node.getLeaderId() != RaftNode.NO_REPLICA) {
+      absentPeers.recordExpectation(node.getLeaderId());
+    }
+  }
+
   void updateDemotion() {
     Membership previous = node.getMembership();
-    if (!isEnabled() || !node.updateDemotion(isBrokerAbsent)) {
+    if (!isEnabled() || !node.updateDemotion(absentPeers::isAbsent)) {
       return;
     }
     Membership proposed = node.getMembership();

@@ -1,12 +1,7 @@
 package dev.tiller.replication;
 
-import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftNode;
-import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.replication.format.DiscardPermit;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -55,7 +50,7 @@ final class FollowerRepairs {
     if (followerId != reportTicks.firstKey()) {
       return null;
     }
-    long quorumIndex = isServing ? findQuorumIndex(followerId) : 0;
+    long quorumIndex = isServing ? node.findIndexHeldWithout(followerId) : 0;
     if (quorumIndex == 0) {
       areRowsVerified = false;
     } else if (areRowsVerified) {
@@ -76,22 +71,5 @@ final class FollowerRepairs {
   private void onRowsVerified() {
     isVerifyingRows = false;
     areRowsVerified = true;
-  }
-
-  /** Returns 0 if too few other voters are active and verified. Of two voters, one suffices. */
-  private long findQuorumIndex(int excludedId) {
-    List<Long> indexes = new ArrayList<>(List.of(node.getDurableIndex()));
-    for (FollowerStatus follower : node.getStatus().followers()) {
-      if (follower.replicaId() != excludedId
-          && follower.active()
-          && follower.verified()
-          && Memberships.isVoter(node.getMembership(), follower.replicaId())) {
-        indexes.add(follower.matchIndex());
-      }
-    }
-    indexes.sort(Comparator.reverseOrder());
-    int voterCount = node.getMembership().getVotersCount();
-    int requiredCount = voterCount <= 2 ? 1 : voterCount / 2 + 1;
-    return indexes.size() < requiredCount ? 0 : indexes.get(requiredCount - 1);
   }
 }

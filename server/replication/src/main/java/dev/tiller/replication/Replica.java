@@ -122,7 +122,7 @@ final class Replica implements LoopIo.FlushListener {
             shard.shardId,
             node,
             () -> host.featureLevel,
-            host.absentPeers::isAbsent,
+            host.absentPeers,
             host.metrics.demotions,
             shard::sendMessage);
     starvationHandover =
@@ -359,6 +359,7 @@ final class Replica implements LoopIo.FlushListener {
     rangeChangeGate.onTick();
     snapshotSenders.onTick();
     membershipDriver.onTick(session != null && !session.isSplitting());
+    demotionDriver.recordExpectedPeers();
     // A leader that does not serve, as during a stalled read, must still promote a returned voter.
     if (session == null || !session.isSplitting()) {
       demotionDriver.updateDemotion();

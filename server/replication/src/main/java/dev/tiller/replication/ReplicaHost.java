@@ -107,9 +107,12 @@ public final class ReplicaHost implements AutoCloseable {
     return session == null ? null : session.acquireService();
   }
 
-  /** Returns a shard's probable leader, or 0. It is this broker just before its service starts. */
+  /**
+   * Returns a shard's probable leader, or 0. It is this broker just before its service starts, but
+   * not before its replica runs: the others may have elected a leader without it.
+   */
   public int getLeaderHint(int shardId) {
-    return host.directory.getLeaderHint(shardId);
+    return host.directory.getLeaderHint(shardId, getReplicaLoop(shardId).io.getBrokerId());
   }
 
   /** Returns the routes of the local replicas, in order of shard ID. */
@@ -191,7 +194,6 @@ public final class ReplicaHost implements AutoCloseable {
 
   /** Reports that a broker has become silent. Its followers here start a pre-vote. */
   public void onPeerSuspected(int brokerId) {
-    host.absentPeers.recordSuspicion(brokerId);
     runOnReplicas(replica -> replica.onPeerSuspected(brokerId));
   }
 

@@ -218,9 +218,11 @@ final class ShardDirectory {
     getEntry(shardId).isRemoved = true;
   }
 
-  int getLeaderHint(int shardId) {
+  int getLeaderHint(int shardId, int localBrokerId) {
     Entry entry = entries.get(shardId);
-    return entry == null ? 0 : entry.leaderId;
+    return entry == null || (entry.isBeingCreated && entry.leaderId == localBrokerId)
+        ? 0
+        : entry.leaderId;
   }
 
   List<ShardRoute> listRoutes() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.KeyRange;
@@ -67,6 +68,27 @@ class DamagedStoreTest {
 
     assertThat(cluster.getTimeMs()).as("before any scrub").isLessThan(SCRUB_MS);
     awaitRepairs();
+  }
+
+  @Test
+  void damagedReplicaIsKeptUntilAReturnedVoterIsPromoted() {
+    TestBroker damaged = cluster.getBroker(2);
+    cluster.listBrokers().forEach(broker -> broker.getManager().setFeatureLevel(FeatureLevel.MAX));
+    cluster.getBroker(3).isIsolated = true;
+    cluster.waitUntil(() -> cluster.getBroker(1).getMetric("demotions") == 1);
+    damageRow(2, 5);
+    cluster.advanceMs(2 * SCRUB_MS);
+
+    damaged.flushThread.pause();
+    cluster.getBroker(3).isIsolated = false;
+    for (int tick = 0; tick < 15; tick++) {
+      cluster.advanceMs(SETTINGS.tickMs());
+      assertThat(damaged.host.listRoutes()).as("the replica that every quorum needs").hasSize(1);
+    }
+
+    damaged.flushThread.resume();
+    awaitRepairs();
+    assertThat(damaged.getMetric("snapshots.installed")).isEqualTo(1);
   }
 
   @Test

@@ -38,6 +38,20 @@ class SplitAndMoveTest {
   private final TestBroker follower = cluster.getBroker(3);
 
   @Test
+  void leaderWhoseStoreDelaysAChildDoesNotNameItselfAsItsLeader() {
+    cluster.incrementCounters(2);
+    CompletableFuture<SplitResult> split = startSplit(AT_KEY_10);
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
+    leader.checkpointThread.pause();
+
+    assertThat(cluster.awaitLeader(CHILD_ID)).isNotSameAs(leader);
+
+    assertThat(leader.host.getLeaderHint(CHILD_ID)).isNotEqualTo(leader.id);
+    leader.checkpointThread.resume();
+    assertThat(cluster.await(split)).isEqualTo(SplitResult.APPLIED);
+  }
+
+  @Test
   void splitKeepsEveryRowAndBothHalvesAreLedWithoutATimeout() {
     cluster.incrementCounters(2);
     CompletableFuture<SplitResult> split = startSplit(AT_KEY_10);

@@ -99,6 +99,26 @@ class DemotionScenarioTest {
   }
 
   @ScenarioTest
+  void newLeaderDoesNotCountTheTimeInWhichItExpectedNoFrame(Pipeline pipeline) {
+    pipeline.awaitResult(pipeline.getAdmin().setBalancingEnabled(false));
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    for (int leaderIndex : List.of(1, 0)) {
+      pipeline
+          .awaitResult(pipeline.getAdmin().getClusterStatus(true))
+          .shards()
+          .forEach(shard -> pipeline.transferLeadership(shard.shardId(), brokers.get(leaderIndex)));
+    }
+    pipeline.runForMs(OUTAGE_MS);
+    int shardId = pipeline.findShard(INPUT).shardId();
+
+    brokers.get(2).getProcess().pauseForMs(8000);
+    pipeline.transferLeadership(shardId, brokers.get(1));
+    pipeline.runForMs(8000);
+
+    assertThat(pipeline.readCounter(DEMOTIONS)).isZero();
+  }
+
+  @ScenarioTest
   void emptyBrokerReplacesOneOfThePair(Pipeline pipeline) {
     List<SimulatedBroker> brokers = pipeline.listReplicas(INPUT);
     brokers.get(2).crashProcess(true);
