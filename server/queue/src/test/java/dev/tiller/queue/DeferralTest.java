@@ -11,8 +11,11 @@ import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.queue.runtime.Tables;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeferralTest {
   private final TestCluster cluster = new TestCluster();
@@ -33,6 +36,31 @@ class DeferralTest {
     Grant grant = worker.takeOnlyGrant();
     assertThat(TestWorker.getBodies(List.of(grant))).containsExactly("first");
     assertThat(grant.getAttempt()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 50})
+  void keysThatAreDeferredAgainAndAgainDoNotStarveTheTail(int delayMs) {
+    cluster.sendToKeys(DISPATCH, "deferred", 300, 0);
+    cluster.loop.advanceMs(TestCluster.TIMING.tickMs());
+    cluster.sendToKeys(DISPATCH, "tail", 20, 0);
+    assertThat(cluster.getShard(DISPATCH).countRows(Tables.TAIL)).isEqualTo(20);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+
+    int committedCount = 0;
+    for (int grantCount = 0; grantCount < 1000; grantCount++) {
+      Grant grant = worker.takeOnlyGrant();
+      if (TestWorker.getBodies(List.of(grant)).get(0).startsWith("tail")) {
+        worker.commit(grant);
+        committedCount++;
+      } else {
+        worker.nack(grant, createDeferral(delayMs));
+      }
+      cluster.loop.advanceMs(1);
+      worker.addCredit(1);
+    }
+
+    assertThat(committedCount).isEqualTo(20);
   }
 
   @Test

@@ -119,6 +119,7 @@ public final class LeaseTable {
     leasedMessageCount -= lease.getUncommittedCount();
     removeFromIndex(entry, lease);
     editor.endLease(entry);
+    keys.onLeaseRevoked(entry);
   }
 
   /** Returns whether a worker holds a lease. */

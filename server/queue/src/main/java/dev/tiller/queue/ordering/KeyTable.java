@@ -177,6 +177,14 @@ public final class KeyTable {
     return entry;
   }
 
+  /** Reports that a lease has ended without a commit, so that its key will be ready again. */
+  public void onLeaseRevoked(KeyEntry entry) {
+    // The grant of a key with further messages has been counted when the key was taken.
+    if (entry.queue.hasTail() && entry.messageCount == 1) {
+      entry.queue.getTail().countOvertakingGrant(runtime.sizes.pageRows());
+    }
+  }
+
   /** Keeps a key that is not ready in memory and out of delivery until {@link #resumeKey}. */
   public void suspendKey(KeyEntry entry) {
     setSuspended(entry, true);

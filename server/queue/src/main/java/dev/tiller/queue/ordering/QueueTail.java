@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * are partitioned by route key, so that a split between two partitions moves none of them.
  */
 public final class QueueTail {
+  /** Keys that are ready again after their grant delay the tail by this many grants per key. */
+  static final int MAX_GRANTS_PER_KEY = 2;
+
   private static final int MAX_PARTITION_COUNT = 8;
 
   /** A slower tail has fewer partitions, since each needs reads of its own. */
@@ -91,6 +94,11 @@ public final class QueueTail {
   /** Ends one {@link TailEditor#tryPinTail}. */
   public void releasePin() {
     pinCount--;
+  }
+
+  /** Counts a grant whose key will be ready again, up to the turns of {@code maxKeyCount} keys. */
+  void countOvertakingGrant(int maxKeyCount) {
+    overtakingGrantCount = Math.min(overtakingGrantCount + 1, MAX_GRANTS_PER_KEY * maxKeyCount);
   }
 
   /** Returns whether {@code partition} must be emptied for a split. */

@@ -19,9 +19,6 @@ public final class TailAdmitter implements ShardComponent {
   /** Admission keeps this many keys ready. */
   private static final int MIN_READY_KEYS = 2;
 
-  /** Keys that are ready again after their grant delay the tail by this many grants per key. */
-  private static final int MAX_GRANTS_PER_KEY = 2;
-
   /** The size of a read that no worker waits for, in pages. */
   private static final int FORCED_READ_PAGES = 4;
 
@@ -64,10 +61,8 @@ public final class TailAdmitter implements ShardComponent {
 
   /** Replaces a key that has been taken for a grant from a queue with a tail. */
   public void onKeyTaken(KeyEntry entry) {
-    QueueTail tail = entry.queue.getTail();
-    if (entry.messageCount > 1 || entry.isStuck()) {
-      tail.overtakingGrantCount =
-          Math.min(tail.overtakingGrantCount + 1, MAX_GRANTS_PER_KEY * runtime.sizes.pageRows());
+    if (entry.messageCount > 1) {
+      entry.queue.getTail().countOvertakingGrant(runtime.sizes.pageRows());
     }
     currentQueue = entry.queue;
     admitForWorkers(entry.queue);
@@ -123,7 +118,7 @@ public final class TailAdmitter implements ShardComponent {
     return queue.subscribed
         && queue.hasTail()
         && (queue.getReadyKeyCount() < MIN_READY_KEYS
-            || queue.getTail().overtakingGrantCount >= MAX_GRANTS_PER_KEY);
+            || queue.getTail().overtakingGrantCount >= QueueTail.MAX_GRANTS_PER_KEY);
   }
 
   private void scheduleQueue(QueueState queue) {
@@ -288,7 +283,8 @@ public final class TailAdmitter implements ShardComponent {
         tail.windowSize = 2 * prefetcher.getWindowSize(tail);
       }
       if (entry.messageCount == 1) {
-        tail.overtakingGrantCount = Math.max(0, tail.overtakingGrantCount - MAX_GRANTS_PER_KEY);
+        tail.overtakingGrantCount =
+            Math.max(0, tail.overtakingGrantCount - QueueTail.MAX_GRANTS_PER_KEY);
         TailRow row = prefetched.row();
         if (entry.getHeadTailPosition() != 0 && !runtime.prefetchMemory.isExhausted()) {
           tail.hasCachedHeads = true;
