@@ -55,6 +55,21 @@ class ControllerIndependenceTest {
   }
 
   @Test
+  void messageTtlCanBeSetAgainOnlyOnceItsShardsHaveConfirmedItsRemoval() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    FakeShard shard = findShard(cluster, RouteKeys.getQueueStart(cluster.createQueue("orders")));
+    QueueChanges.Builder ttl = QueueChanges.newBuilder().setMessageTtlMs(1000);
+    assertThat(changeQueue(cluster, ttl).hasFailure()).isFalse();
+    cluster.setLeader(shard, 0);
+    assertUnknown(changeQueue(cluster, QueueChanges.newBuilder().setMessageTtlMs(0)));
+
+    assertThat(changeQueue(cluster, ttl).getFailure().getCode()).isEqualTo(FailureCode.UNAVAILABLE);
+    cluster.setLeader(shard, 1);
+    cluster.loop.advanceMs(5000);
+    assertThat(changeQueue(cluster, ttl).hasFailure()).isFalse();
+  }
+
+  @Test
   void deletionIsConfirmedAlthoughSomeShardIsAlwaysLeaderless() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     int firstId = cluster.createQueue("first");

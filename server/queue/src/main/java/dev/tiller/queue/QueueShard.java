@@ -104,6 +104,7 @@ final class QueueShard implements KeyListener {
   private final Subscriptions subscriptions;
   private final CoalescingTimer tickTimer;
   private final CatalogBarrier catalogBarrier;
+  private final MessageSweeper messageSweeper;
   private final ShardRetirer retirer;
   private final ShardAbsorber absorber;
   private final List<ShardComponent> components = new ArrayList<>();
@@ -156,6 +157,7 @@ final class QueueShard implements KeyListener {
     StateSweepScheduler stateSweeps =
         new StateSweepScheduler(
             runtime,
+            metadata,
             legacyDelays,
             new StateSweeper(
                 runtime,
@@ -181,9 +183,10 @@ final class QueueShard implements KeyListener {
     Collections.addAll(components, tailAdmitter, tailTrimmer, producers.trimmer, producers.admin);
     Collections.addAll(components, admission, quotas, deadLetterMover, stateSweeps, recordTrimmer);
     components.add(new ExcessDepthMonitor(runtime, keys.getQueues(), admission));
-    components.add(
-        new MessageSweeper(runtime, metadata, keys, tailAdmitter, editor.getTtls(), staleMessages));
-    addAdminComponents(holds, quotas);
+    messageSweeper =
+        new MessageSweeper(runtime, metadata, keys, tailAdmitter, editor.getTtls(), staleMessages);
+    components.add(messageSweeper);
+    addAdminComponents(holds, quotas, staleMessages);
 
     handlers = new RequestHandlers(runtime);
     registerHandlers();
@@ -191,7 +194,8 @@ final class QueueShard implements KeyListener {
   }
 
   /** Adds the last components. */
-  private void addAdminComponents(HoldTracker holds, QuotaTracker quotas) {
+  private void addAdminComponents(
+      HoldTracker holds, QuotaTracker quotas, StaleMessages staleMessages) {
     components.add(new QueueStatistics(runtime, metadata, keys, outbox, subscriptions));
     QueuePurger purger =
         new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth, outbox);
@@ -202,7 +206,8 @@ final class QueueShard implements KeyListener {
     components.add(new KeyResolver(runtime, keys, editor, growth));
     components.add(new PurgeHandler(runtime, metadata, outbox, purger));
     RedriveMover redriveMover =
-        new RedriveMover(runtime, keys, editor, tailAdmitter, writer, outbox, holds, growth);
+        new RedriveMover(
+            runtime, keys, editor, tailAdmitter, writer, outbox, holds, growth, staleMessages);
     components.add(new RedriveHandler(runtime, metadata, outbox, redriveMover));
 
     // The cleaner needs the tables of all other components.
@@ -225,7 +230,12 @@ final class QueueShard implements KeyListener {
     EpochGenerations generations = new EpochGenerations(runtime.store, outbox, sources);
     handlers.addHandler(
         BodyCase.LOG_CATALOG_VERSION,
-        call -> catalogBarrier.onLogCatalogVersion(call, generations::applyGenerations));
+        call ->
+            catalogBarrier.onLogCatalogVersion(
+                call,
+                (unused, answer) ->
+                    generations.applyGenerations(
+                        call, () -> messageSweeper.runAfterTtlRemovals(answer))));
     handlers.addHandler(BodyCase.READ_STATE, new StateReader(runtime, outbox)::onReadState);
     components.forEach(component -> component.registerHandlers(handlers));
   }

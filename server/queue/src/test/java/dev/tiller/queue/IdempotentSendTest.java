@@ -199,6 +199,25 @@ class IdempotentSendTest {
   }
 
   @Test
+  void exactWindowEndsDuringAnOutageButNotByOneFastClock() {
+    OutgoingMessage.Builder message = createSend("key", "a");
+    editIdempotency(message).setExactWindowMs(5000);
+    sendMessage(message);
+
+    editIdempotency(message).setCreatedAtMs(createdAtMs + 6000);
+    assertThat(sendMessage(message).getDuplicate()).isTrue();
+    cluster.getShard(DISPATCH).stopLeader();
+    cluster.loop.advanceMs(6000);
+    cluster.getShard(DISPATCH).startLeader();
+    editIdempotency(message).setCreatedAtMs(createdAtMs + 1000);
+    assertThat(sendMessage(message).getDuplicate()).isTrue();
+
+    editIdempotency(message).setCreatedAtMs(createdAtMs + 6000);
+    assertThat(sendMessage(message).getDuplicate()).isFalse();
+    assertThat(sendMessage(message).getDuplicate()).isTrue();
+  }
+
+  @Test
   void entriesOfABatchShareARecordAndAreEachStoredOnce() {
     List<IdempotentResult> first = getResults(submitSend(createEntry(0), createEntry(9)));
     IdempotentResult other = sendMessage(createSend("key", "other"));

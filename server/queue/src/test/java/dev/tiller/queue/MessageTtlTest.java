@@ -14,13 +14,19 @@ import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LogCatalogVersion;
 import dev.tiller.protocol.wire.MessageOptions;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Catalog;
 import dev.tiller.testsupport.InMemoryRowStore;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -94,6 +100,153 @@ class MessageTtlTest {
     cluster.loop.advanceMs(3900);
 
     assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).contains("second");
+  }
+
+  @Test
+  void queueTtlOfAMessageWithItsOwnTtlStartsWhenItIsSet() {
+    sendMessages(createExpiring("k", "m", 3_600_000));
+    cluster.loop.advanceMs(60_000);
+
+    assertQueueTtlStartsNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queueTtlThatIsSetAgainStartsAgain(boolean storedWithTtl) {
+    cluster.catalog.featureLevel = FeatureLevel.V4;
+    setQueueTtlMs(storedWithTtl ? 3_600_000 : 0);
+    cluster.sendMessages(DISPATCH, "k", "m");
+    setQueueTtlMs(3_600_000);
+    cluster.loop.advanceMs(1000);
+    setQueueTtlMs(0);
+    cluster.loop.advanceMs(60_000);
+
+    assertQueueTtlStartsNow();
+  }
+
+  @Test
+  void newLeaderConfirmsTheRemovalOfATtlOnlyWithItsEffect() {
+    setQueueTtlMs(3_600_000);
+    cluster.sendMessages(DISPATCH, "k", "m");
+    cluster.loop.advanceMs(60_000);
+    cluster.sendMessages(AUDIT, "k", "logs the clock");
+    cluster.failOver(DISPATCH);
+    setQueueTtlMs(0);
+
+    Request.Builder confirmation =
+        Request.newBuilder().setLogCatalogVersion(LogCatalogVersion.newBuilder().setVersion(1));
+    assertThat(
+            cluster
+                .submitRequest(0, confirmation, TestPrincipal.BROKER)
+                .getFinalResponse()
+                .hasCatalogVersionLogged())
+        .isTrue();
+    cluster.failOver(DISPATCH);
+
+    assertQueueTtlStartsNow();
+  }
+
+  @Test
+  void shorteningTheQueueTtlCountsTheTimeAlreadyWaited() {
+    setQueueTtlMs(3_600_000);
+    cluster.sendMessages(DISPATCH, "k", "m");
+    cluster.loop.advanceMs(5000);
+    setQueueTtlMs(4000);
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleTimeOfEarlierLeadersCountsTowardsTheTtl(boolean isQueueTtl) {
+    setQueueTtlMs(isQueueTtl ? 60_000 : 0);
+    sendMessages(createExpiring("k", "m", isQueueTtl ? 0 : 60_000));
+    for (int leaderIndex = 0; leaderIndex < 3; leaderIndex++) {
+      cluster.loop.advanceMs(20_600);
+      cluster.failOver(DISPATCH);
+    }
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).isEmpty();
+  }
+
+  @Test
+  void emptyQueueWithATtlWritesNothing() {
+    setQueueTtlMs(60_000);
+    cluster.sendMessages(DISPATCH, "k", "m");
+    cluster.subscribeWorker(DISPATCH, 1).drainMessages();
+    cluster.loop.advanceMs(5000);
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    long committedBatch = store.getCommittedBatch();
+
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(store.getCommittedBatch()).isEqualTo(committedBatch);
+  }
+
+  @Test
+  void messageThatExpiredBehindItsHeadLeavesWithoutAWorker() {
+    sendMessages(createExpiring("k", "head", 0), createExpiring("k", "expired", 100));
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    Grant grant = worker.takeOnlyGrant();
+    worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    cluster.loop.advanceMs(4000);
+
+    assertThat(worker.commit(grant).getFinalResponse().hasCommit()).isTrue();
+    cluster.loop.advanceMs(1000);
+
+    assertThat(countReady()).isZero();
+  }
+
+  @Test
+  void outputForADeletedQueueDoesNotExpireInTheSystemDeadLetterQueue() {
+    cluster.sendMessages(DISPATCH, "k", "m");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    cluster.getShard(BILLING).setReachable(false);
+    worker.commit(
+        worker.takeOnlyGrant(),
+        createMessage(BILLING, "k", "invoice").toBuilder()
+            .setOptions(MessageOptions.newBuilder().setTtlMs(100))
+            .build());
+    cluster.catalog.deleteQueue(BILLING);
+    cluster.getShard(BILLING).setReachable(true);
+
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(cluster.subscribeWorker(Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID, 1).drainMessages())
+        .containsExactly("invoice");
+  }
+
+  @Test
+  void timeInWhichAWorkerWaitsForAHeldOutputDoesNotCountTowardsItsKeysTtls() {
+    cluster.catalog.editSettings(AUDIT, settings -> settings.setMessageTtlMs(1000));
+    TestWorker auditor = cluster.subscribeWorker(AUDIT, 1);
+    commitHeldOutput();
+    cluster.sendMessages(AUDIT, "k", "later");
+
+    cluster.loop.advanceMs(3000);
+    cluster.getShard(BILLING).setReachable(true);
+    List<String> bodies = new ArrayList<>();
+    for (int step = 0; step < 30; step++) {
+      cluster.loop.advanceMs(100);
+      bodies.addAll(auditor.drainMessages());
+    }
+
+    assertThat(bodies).containsExactly("audit", "later");
+  }
+
+  @Test
+  void heldOutputThatExpiredWithoutAWorkerIsNotDelivered() {
+    cluster.catalog.editSettings(AUDIT, settings -> settings.setMessageTtlMs(1000));
+    commitHeldOutput();
+    cluster.loop.advanceMs(2000);
+    TestWorker auditor = cluster.subscribeWorker(AUDIT, 1);
+
+    cluster.loop.advanceMs(2000);
+    cluster.getShard(BILLING).setReachable(true);
+    cluster.loop.advanceMs(3000);
+
+    assertThat(auditor.drainMessages()).isEmpty();
+    assertThat(cluster.sumStatistic(AUDIT, ShardQueueStats::getExpiredTotal)).isEqualTo(1);
   }
 
   @Test
@@ -227,6 +380,25 @@ class MessageTtlTest {
   private void sendMessages(OutgoingMessage... messages) {
     assertThat(cluster.openProducer(DISPATCH).send(1, messages).getFinalResponse().hasSend())
         .isTrue();
+  }
+
+  /** Leaves an output in {@code AUDIT} whose commit waits for the shard of {@code BILLING}. */
+  private void commitHeldOutput() {
+    cluster.sendMessages(DISPATCH, "k", "m");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    cluster.getShard(BILLING).setReachable(false);
+    worker.commit(
+        worker.takeOnlyGrant(),
+        createMessage(AUDIT, "k", "audit"),
+        createMessage(BILLING, "k", "invoice"));
+  }
+
+  private void assertQueueTtlStartsNow() {
+    setQueueTtlMs(4000);
+    cluster.loop.advanceMs(3900);
+    assertThat(countReady()).isEqualTo(1);
+    cluster.loop.advanceMs(2000);
+    assertThat(countReady()).isZero();
   }
 
   private void setQueueTtlMs(long ttlMs) {

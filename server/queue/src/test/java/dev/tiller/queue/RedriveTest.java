@@ -263,6 +263,52 @@ class RedriveTest {
         .containsExactly("1", "2", "x".repeat(10_000), "4");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, TRACKING})
+  void expiredMessagesAreRemovedAndTheOthersAreMoved(int deadLetterQueueId) {
+    cluster.catalog.editSettings(
+        DEAD, settings -> settings.setDeadLetterQueueId(deadLetterQueueId));
+    sendExpiring("first", "expired", 60_000);
+    cluster.loop.advanceMs(2000);
+    for (String key : List.of("a", "b", "c")) {
+      for (int index = 0; index < 5; index++) {
+        sendExpiring(key, key + index, index % 2 == 0 ? 60_000 : 0);
+      }
+    }
+    // The next sweep is 13 s away.
+    cluster.loop.advanceMs(60_100);
+    targetQueueId = AUDIT;
+
+    assertThat(runRedrive(openCursor())).isEqualTo(6);
+
+    assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages())
+        .containsExactlyInAnyOrder("a1", "a3", "b1", "b3", "c1", "c3");
+    assertThat(countMessages(DEAD)).isZero();
+    assertThat(countMessages(TRACKING)).isEqualTo(deadLetterQueueId == 0 ? 0 : 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9000, 10_100})
+  void movedMessageKeepsTheRestOfItsOwnTtl(int ageMs) {
+    long startMs = cluster.loop.getMonotonicMs();
+    sendExpiring("k", "m", 10_000);
+    cluster.loop.advanceMs(5000);
+    targetQueueId = TRACKING;
+    assertThat(runRedrive(openCursor())).isEqualTo(1);
+
+    cluster.loop.advanceMs(startMs + ageMs - cluster.loop.getMonotonicMs());
+
+    assertThat(cluster.subscribeWorker(TRACKING, 1).drainMessages())
+        .hasSize(ageMs < 10_000 ? 1 : 0);
+  }
+
+  private void sendExpiring(String key, String body, long ttlMs) {
+    OutgoingMessage.Builder message = TestCluster.createMessage(DEAD, key, body).toBuilder();
+    message.getOptionsBuilder().setTtlMs(ttlMs);
+    assertThat(cluster.openProducer(DEAD).send(1, message.build()).getFinalResponse().hasSend())
+        .isTrue();
+  }
+
   private int runRedrive(AdminCursor cursor) {
     int movedCount = 0;
     ShardAdminResponse response = ShardAdminResponse.newBuilder().setNextCursor(cursor).build();

@@ -2,6 +2,7 @@ package dev.tiller.queue;
 
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
+import static dev.tiller.queue.TestCluster.TRACKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -40,6 +41,24 @@ class StateTtlTest {
 
     assertThat(hasState()).isFalse();
     assertThat(countRows(Tables.STATE) + countRows(Tables.IDLE_STATE)).isZero();
+  }
+
+  @Test
+  void thousandsOfQueuesWithoutStatesDelayNoDeletion() {
+    cluster.catalog.putQueue(TRACKING + 3000, "last");
+    cluster.sendMessages(TRACKING + 3000, KEY, "body");
+    TestWorker lastWorker = cluster.subscribeWorker(TRACKING + 3000, 1);
+    lastWorker.commit(
+        TestWorker.createCommit(lastWorker.takeOnlyGrant())
+            .setState(ByteString.copyFromUtf8("state")));
+    for (int queueId = TRACKING + 1; queueId <= TRACKING + 3000; queueId++) {
+      cluster.catalog.putQueue(queueId, "queue" + queueId);
+      cluster.catalog.editSettings(queueId, settings -> settings.setStateTtlMs(TTL_MS));
+    }
+
+    cluster.loop.advanceMs(2 * TTL_MS);
+
+    assertThat(cluster.getShard(TRACKING).countRows(Tables.STATE)).isZero();
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LogCatalogVersion;
@@ -97,6 +98,23 @@ final class MetadataBarrier {
     checkDeletionsConfirmed(
         tombstone -> hasQueueName(tombstone, name),
         Topics.describeName(name) + " cannot be created");
+  }
+
+  /**
+   * Refuses to give a queue without a message TTL one while its last change is unconfirmed. That
+   * may have removed a TTL, from whose start a shard that missed the removal would count the new
+   * one.
+   */
+  void checkTtlRemovalConfirmed(QueueRecord queue) {
+    int queueId = queue.getQueue().getQueueId();
+    KeyRange range = new KeyRange(RouteKeys.getQueueStart(queueId), RouteKeys.getQueueEnd(queueId));
+    long version = queue.getSettingsVersion();
+    if (version > getConfirmedVersion() && barrier.findPendingShard(version, range) != null) {
+      throw new RefusalException(
+          FailureCode.UNAVAILABLE,
+          "queue \"%s\" cannot get a message_ttl_ms until %s confirms its last change"
+              .formatted(queue.getQueue().getName(), describePendingShard(version, range)));
+    }
   }
 
   /** Call it before reporting a queue as absent, which a repeated deletion takes as its success. */

@@ -112,6 +112,10 @@ final class QueueCatalog {
           > QueueTags.countBytes(existing.getTagsList())) {
         store.checkGrowth(existing, updated);
       }
+      if (existing.getQueue().getSettings().getMessageTtlMs() == 0
+          && updated.getQueue().getSettings().getMessageTtlMs() != 0) {
+        barrier.checkTtlRemovalConfirmed(existing);
+      }
       guard.checkQueueChange(request, ticket);
       updated = updated.toBuilder().setChangedAtMs(changeTimeMs).build();
       if (!updated.getQueue().equals(existing.getQueue())) {

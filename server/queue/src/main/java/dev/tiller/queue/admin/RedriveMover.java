@@ -15,6 +15,7 @@ import dev.tiller.queue.enqueue.DeadLetterMessages;
 import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.expiry.StaleMessages;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -49,6 +50,12 @@ public final class RedriveMover {
     /** The message after the last copy precedes the cutoff, but cannot be moved. */
     boolean blocked;
 
+    /** The message after the last copy has expired, so the next page must return to this key. */
+    boolean repeated;
+
+    /** Non-null if the first message had expired. */
+    StaleMessages.@Nullable Head expiredHead;
+
     KeyMove(KeyEntry entry) {
       this.entry = entry;
       headSequence = entry.getHeadSequence();
@@ -63,6 +70,7 @@ public final class RedriveMover {
   private final Outbox outbox;
   private final HoldTracker holds;
   private final GrowthLimiter growth;
+  private final StaleMessages staleMessages;
   private final MessageReader reader;
 
   /** Creates a mover. */
@@ -74,7 +82,8 @@ public final class RedriveMover {
       MessageWriter writer,
       Outbox outbox,
       HoldTracker holds,
-      GrowthLimiter growth) {
+      GrowthLimiter growth,
+      StaleMessages staleMessages) {
     this.runtime = runtime;
     this.keys = keys;
     this.editor = editor;
@@ -83,6 +92,7 @@ public final class RedriveMover {
     this.outbox = outbox;
     this.holds = holds;
     this.growth = growth;
+    this.staleMessages = staleMessages;
     reader = new MessageReader(runtime.store);
   }
 
@@ -220,11 +230,39 @@ public final class RedriveMover {
           .runWhenFinishedOrOverdue(
               call.call,
               holds.requestReleases(pendingHolds),
-              this::refreshCatalogIfNeeded,
+              this::removeExpiredHeads,
               () -> {
                 page.entries().forEach(keys::releaseKey);
                 onRefused.run();
               });
+    }
+
+    private void removeExpiredHeads() {
+      List<StaleMessages.Head> heads = new ArrayList<>();
+      for (KeyMove move : moves) {
+        if (!move.messages.isEmpty()
+            && editor.getTtls().isExpired(move.entry, move.messages.get(0).attributes())) {
+          move.expiredHead = new StaleMessages.Head(move.entry, move.messages.size());
+          heads.add(move.expiredHead);
+        }
+      }
+      if (heads.isEmpty()) {
+        refreshCatalogIfNeeded();
+      } else {
+        staleMessages.resolveHeads(heads, this::awaitDeadLetters);
+      }
+    }
+
+    /** The next page would skip a key whose dead letters are still in the outbox. */
+    private void awaitDeadLetters() {
+      DependentTask transfers = new DependentTask();
+      for (KeyMove move : moves) {
+        if (move.expiredHead != null) {
+          transfers.addDependency();
+          outbox.runWhenStoredOrOverdue(move.entry.getRowKey(), transfers::resolveDependency);
+        }
+      }
+      transfers.start(this::refreshCatalogIfNeeded);
     }
 
     /** A source that the catalog lacks may have been created a moment ago. */
@@ -262,6 +300,18 @@ public final class RedriveMover {
         if (message.getArrivalNumber() >= call.cursor.getRedriveCutoff()) {
           return;
         }
+        if (move.expiredHead != null
+            && move.expiredHead.getOutcome() == StaleMessages.Outcome.BLOCKED) {
+          recordRefusal(
+              message, FailureCode.UNAVAILABLE, "it has expired, and cannot be removed yet");
+          move.blocked = true;
+          return;
+        }
+        if (move.expiredHead != null
+            || editor.getTtls().isExpired(move.entry, message.attributes())) {
+          move.repeated = true;
+          return;
+        }
         OptionalInt queueId =
             holds.isHeld(message.attributes())
                 ? recordRefusal(
@@ -277,6 +327,7 @@ public final class RedriveMover {
             DeadLetterMessages.createForRedrive(
                 message.toOutgoingMessage(move.entry),
                 message.attributes(),
+                editor.getTtls().getRemainingTtlMs(move.entry, message.attributes()),
                 queueId.getAsInt(),
                 runtime.catalog));
       }
@@ -361,7 +412,7 @@ public final class RedriveMover {
           moves.size() < page.entries().size()
               ? page.entries().get(moves.size()).getRowKey()
               : page.nextKey();
-
+      RowKey repeatedKey = null;
       for (KeyMove move : moves) {
         removeRefusedCopies(move);
         KeyEntry entry = move.entry;
@@ -370,6 +421,8 @@ public final class RedriveMover {
             entry.getLease() != null
                 || entry.getHeadSequence() != move.headSequence
                 || outbox.hasRecords(entry.getRowKey());
+        // The key's own expiry has moved its head, and may have put its dead letters in the outbox.
+        boolean expiredFirst = move.repeated && move.expiredHead != null;
         if (!inUse && count > 0) {
           growth.recordRemoval(entry, move.messages.subList(0, count));
           editor.discardMessages(entry, move.messages.subList(0, count));
@@ -380,14 +433,20 @@ public final class RedriveMover {
           move.copies.forEach(writer::storeCopy);
           progress.setMovedCount(progress.getMovedCount() + count);
         }
-        if (inUse || move.blocked) {
+        if (repeatedKey != null) {
+          // The next page counts this key.
+          continue;
+        }
+        if (!expiredFirst && (inUse || move.blocked)) {
           progress.setSkippedCount(progress.getSkippedCount() + entry.getMessageCount());
+        } else if (move.repeated && entry.getMessageCount() > 0) {
+          repeatedKey = entry.getRowKey();
         }
       }
       writer.forwardMessages(RedriveHandler.createReceiptKey(call.cursor));
       keys.releasePurgedKeys(page.entries());
       pins.releaseKeys();
-      callback.accept(nextKey);
+      callback.accept(repeatedKey != null ? repeatedKey : nextKey);
     }
   }
 }

@@ -262,8 +262,14 @@ public final class RunLoader {
       keys.resumeKey(entry);
     } else {
       runtime.metrics.heldKeys.increment();
+      staleMessages.getTtls().pauseTtls(entry);
       holds.resumeKeyWhenReleased(
-          entry.queue.queueId, messages.get(0).attributes().getHold(), () -> keys.resumeKey(entry));
+          entry.queue.queueId,
+          messages.get(0).attributes().getHold(),
+          () -> {
+            staleMessages.getTtls().resumeTtls(entry);
+            keys.resumeKey(entry);
+          });
     }
     return null;
   }

@@ -54,15 +54,26 @@ public final class DeadLetterMessages {
   /**
    * Returns the copy of a dead letter that the queue with {@code queueId} receives. If it returns
    * to the queue in which it failed, and was a dead letter there too, it gets that source back.
+   *
+   * @param ttlMs what is left of the message's own TTL, or 0
    */
   public static OutgoingMessage createForRedrive(
+      OutgoingMessage message, MessageRow attributes, long ttlMs, int queueId, Catalog catalog) {
+    OutgoingMessage.Builder copy = redirectForRedrive(message, attributes, queueId, catalog);
+    if (ttlMs != 0) {
+      copy.getOptionsBuilder().setTtlMs(ttlMs);
+    }
+    return copy.build();
+  }
+
+  private static OutgoingMessage.Builder redirectForRedrive(
       OutgoingMessage message, MessageRow attributes, int queueId, Catalog catalog) {
     List<String> sources = attributes.getEarlierSourceQueuesList();
     QueueDescriptor target = catalog.findQueue(queueId);
     if (sources.isEmpty()
         || target == null
         || !target.getName().equals(attributes.getSourceQueue())) {
-      return redirectMessage(message, queueId, HEADER_NAMES, List.of()).build();
+      return redirectMessage(message, queueId, HEADER_NAMES, List.of());
     }
     String source = sources.get(sources.size() - 1);
     OutgoingMessage.Builder copy =
@@ -71,7 +82,7 @@ public final class DeadLetterMessages {
     copy.getOriginBuilder()
         .setSourceQueue(source)
         .addAllEarlierSourceQueues(sources.subList(0, sources.size() - 1));
-    return copy.build();
+    return copy;
   }
 
   /** Returns the queues through which a message came to its queue by failing, oldest first. */
@@ -104,11 +115,13 @@ public final class DeadLetterMessages {
         .build();
   }
 
+  /** The copy has no TTL, or a dead letter would be deleted before anyone has seen it. */
   private static OutgoingMessage.Builder redirectMessage(
       OutgoingMessage message, int queueId, Set<String> removedNames, List<Header> addedHeaders) {
     return message.toBuilder()
         .setRouteKey(RouteKeys.ofHash(queueId, (int) message.getRouteKey()))
         .clearDelayMs()
+        .clearOptions()
         .clearHeaders()
         .addAllHeaders(
             message.getHeadersList().stream()

@@ -57,10 +57,16 @@ public final class MessageSweeper implements ShardComponent {
   /** The running sweeps. The first one has a page in progress. */
   private final ArrayDeque<Sweep> runningSweeps = new ArrayDeque<>();
 
-  private boolean queuesLoaded;
+  /** The actions that wait for the scan of the queue rows. Null once it has ended. */
+  private @Nullable List<Runnable> scanWaiters = new ArrayList<>();
+
+  private boolean scanStarted;
 
   /** Scans see every message that was stored before this tick, because its batch has committed. */
   private long committedTickMs;
+
+  /** Of the removals since the last wait for a commit, which many small queues thus share. */
+  private long unpacedBytes;
 
   /** Creates an idle sweeper. */
   public MessageSweeper(
@@ -76,28 +82,64 @@ public final class MessageSweeper implements ShardComponent {
     this.tailAdmitter = tailAdmitter;
     this.ttls = ttls;
     this.staleMessages = staleMessages;
-    queuesLoaded = !metadata.getRow().getHasMessageTtls();
   }
 
   @Override
   public void onTick() {
-    if (!queuesLoaded) {
-      queuesLoaded = true;
-      TableScan.scanTable(runtime, Tables.QUEUE, runtime.range, this::loadQueues, () -> {});
-    }
+    startScan();
+    ttls.stopRemovedQueueTtls(() -> {});
     Map<Integer, Long> ttlMsByQueue = findShortestTtls();
     lastSweeps
         .entrySet()
         .removeIf(
             entry -> !ttlMsByQueue.containsKey(entry.getKey()) && entry.getValue().cursor == null);
     ttlMsByQueue.forEach(this::startSweepIfDue);
+    if (ttlMsByQueue.keySet().stream().anyMatch(this::mayHaveMessages)) {
+      metadata.limitTickClockLag(runtime.timing.tickMs());
+    }
+  }
+
+  /**
+   * Runs {@code action} once the open batch has the effect of every TTL that the catalog has
+   * removed. A shard must not confirm a removal earlier: the controller then accepts a new TTL,
+   * which would count from the start of the old one.
+   */
+  public void runAfterTtlRemovals(Runnable action) {
+    if (scanWaiters == null) {
+      ttls.stopRemovedQueueTtls(action);
+    } else {
+      scanWaiters.add(() -> runAfterTtlRemovals(action));
+      startScan();
+    }
+  }
+
+  private void startScan() {
+    if (!scanStarted) {
+      scanStarted = true;
+      TableScan.scanTable(runtime, Tables.QUEUE, runtime.range, this::loadQueues, this::finishScan);
+    }
+  }
+
+  private void finishScan() {
+    List<Runnable> waiters = requireNonNull(scanWaiters);
+    scanWaiters = null;
+    waiters.forEach(Runnable::run);
+  }
+
+  /** A sweep loads each queue with a TTL that has messages. */
+  private boolean mayHaveMessages(int queueId) {
+    QueueState queue = keys.getQueues().findLoadedQueue(queueId);
+    return queue != null && queue.mayHaveDueMessages();
   }
 
   private void loadQueues(List<Row> queueRows, Runnable continuation) {
     for (Row row : queueRows) {
       int queueId = RouteKeys.getQueueId(row.key().routeKey());
-      if (RowCodec.parseRow(QueueRow.parser(), row.value()).getMinMessageTtlMs() != 0
-          && !runtime.catalog.isDeleted(queueId)) {
+      QueueRow counts = RowCodec.parseRow(QueueRow.parser(), row.value());
+      if (counts.hasTtlStartTickMs()) {
+        ttls.addStartedQueue(queueId);
+      }
+      if (counts.getMinMessageTtlMs() != 0 && !runtime.catalog.isDeleted(queueId)) {
         keys.getQueues().getQueue(queueId);
       }
     }
@@ -128,7 +170,9 @@ public final class MessageSweeper implements ShardComponent {
     long intervalMs = Math.min(MAX_INTERVAL_MS, ttlMs / SWEEPS_PER_TTL);
     if (last == null
         || (last.cursor == null
-            && (last.incomplete || metadata.getTickClockMs() - last.startTickMs >= intervalMs))) {
+            && (last.incomplete
+                || last.queueTtlMs != ttls.getQueueTtlMs(queueId)
+                || metadata.getTickClockMs() - last.startTickMs >= intervalMs))) {
       Sweep sweep = new Sweep(queueId, ttlMs);
       lastSweeps.put(queueId, sweep);
       runningSweeps.add(sweep);
@@ -152,6 +196,7 @@ public final class MessageSweeper implements ShardComponent {
   private final class Sweep {
     private final int queueId;
     private final long ttlMs;
+    private final long queueTtlMs;
     private final long startTickMs = metadata.getTickClockMs();
     private final long visibleTickMs = committedTickMs;
 
@@ -161,6 +206,9 @@ public final class MessageSweeper implements ShardComponent {
     /** The pass has left an expired message behind. */
     private boolean incomplete;
 
+    /** The pass has left a key whose messages with their own TTL a later pass must remove. */
+    private boolean hasRemainingTtls;
+
     private boolean started;
     private int pageStepCount;
     private long pauseMs;
@@ -168,6 +216,7 @@ public final class MessageSweeper implements ShardComponent {
     Sweep(int queueId, long ttlMs) {
       this.queueId = queueId;
       this.ttlMs = ttlMs;
+      queueTtlMs = ttls.getQueueTtlMs(queueId);
       cursor = RowKey.of(Tables.KEY, runtime.getQueueRange(queueId).start());
     }
 
@@ -253,12 +302,17 @@ public final class MessageSweeper implements ShardComponent {
         step.add(head);
         byteCount += head.maxCount * estimateMessageBytes(head.entry);
       }
+      long stepBytes = byteCount;
       staleMessages.resolveHeads(
           step,
           () -> {
             Runnable next = () -> resolveHeads(heads, onFinished);
             if (addChangedKeys(step, heads)) {
               pauseMs = 0;
+              unpacedBytes += stepBytes;
+            }
+            if (unpacedBytes >= runtime.sizes.pageBytes()) {
+              unpacedBytes = 0;
               runtime.store.afterCommit(next);
             } else {
               runtime.scheduleTask(0, next);
@@ -271,6 +325,7 @@ public final class MessageSweeper implements ShardComponent {
       boolean changed = false;
       for (Head head : step) {
         incomplete |= head.getOutcome() == Outcome.BLOCKED;
+        hasRemainingTtls |= head.getOutcome() == Outcome.UNCHANGED && head.mayHaveOwnTtls;
         if (head.getOutcome() == Outcome.CHANGED) {
           changed = true;
           long fittingCount = 1 + runtime.sizes.pageBytes() / estimateMessageBytes(head.entry);
@@ -292,6 +347,7 @@ public final class MessageSweeper implements ShardComponent {
       if (counts.getMinMessageTtlMs() == 0
           || counts.getMaxExpiryTickMs() >= startTickMs
           || incomplete
+          || hasRemainingTtls
           || runtime.catalog.isDeleted(queueId)) {
         return;
       }

@@ -11,6 +11,7 @@ import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
+import dev.tiller.queue.ordering.MessageTtls;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.outbox.HoldTracker;
@@ -49,6 +50,9 @@ public final class StaleMessages {
     private List<OutgoingMessage> deadLetters = List.of();
     private TimerRows.@Nullable Pin timer;
     private Outcome outcome = Outcome.UNCHANGED;
+
+    /** The result of {@link MessageTtls#mayHaveOwnTtls} when the messages were read. */
+    boolean mayHaveOwnTtls;
 
     /** Covers at most {@code maxCount} messages. */
     public Head(KeyEntry entry, int maxCount) {
@@ -91,6 +95,10 @@ public final class StaleMessages {
     reader = new MessageReader(runtime.store);
   }
 
+  public MessageTtls getTtls() {
+    return editor.getTtls();
+  }
+
   /**
    * Returns how many of a key's first {@code messages} can be leased without {@link #resolveHeads}.
    * A timer only starts a run, because the commit of an earlier message could cancel it.
@@ -99,7 +107,7 @@ public final class StaleMessages {
     int count = 0;
     while (count < messages.size()
         && !mayBeCancelled(entry, messages, count)
-        && !editor.getTtls().isExpired(entry.queue, messages.get(count).attributes())) {
+        && !getTtls().isExpired(entry, messages.get(count).attributes())) {
       count++;
     }
     return count;
@@ -121,6 +129,8 @@ public final class StaleMessages {
           (int) Math.min(head.maxCount, head.entry.getMessageCount()),
           messages -> {
             head.messages = messages;
+            head.mayHaveOwnTtls =
+                !messages.isEmpty() && getTtls().mayHaveOwnTtls(head.entry, messages.get(0));
             reads.resolveDependency();
           });
     }
@@ -164,7 +174,7 @@ public final class StaleMessages {
     int count = 0;
     for (StoredMessage message : head.messages) {
       if (mayBeCancelled(head.entry, head.messages, count)
-          || !editor.getTtls().isExpired(head.entry.queue, message.attributes())) {
+          || !getTtls().isExpired(head.entry, message.attributes())) {
         break;
       }
       if (holds.isHeld(message.attributes())) {

@@ -1,13 +1,20 @@
 package dev.tiller.queue.expiry;
 
+import com.google.common.collect.Maps;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.migration.LegacyDelayBarrier;
 import dev.tiller.queue.runtime.ShardComponent;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -25,48 +32,49 @@ public final class StateSweepScheduler implements ShardComponent {
   private static final long PAGE_PAUSE_MS = 50;
 
   private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
   private final LegacyDelayBarrier legacyDelays;
   private final StateSweeper sweeper;
   private final Map<Integer, Long> sweepStartMsByQueueId = new HashMap<>();
-  private boolean sweeping;
+
+  /** The first one is being swept. */
+  private final ArrayDeque<Integer> dueQueueIds = new ArrayDeque<>(0);
 
   /** Creates an idle scheduler. */
   public StateSweepScheduler(
-      ShardRuntime runtime, LegacyDelayBarrier legacyDelays, StateSweeper sweeper) {
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      LegacyDelayBarrier legacyDelays,
+      StateSweeper sweeper) {
     this.runtime = runtime;
+    this.metadata = metadata;
     this.legacyDelays = legacyDelays;
     this.sweeper = sweeper;
   }
 
   @Override
   public void onTick() {
-    startDueSweep();
-  }
-
-  /** Starts a sweep if one is due and none is running. */
-  private void startDueSweep() {
-    if (sweeping) {
-      return;
-    }
     Set<Integer> queueIds =
         runtime.catalog.findQueuesWithStateTtl(
             RouteKeys.getQueueId(runtime.range.start()),
             RouteKeys.getQueueId(runtime.range.end() - 1));
-    sweepStartMsByQueueId.keySet().retainAll(queueIds);
-    int selectedId = RouteKeys.MISSING_QUEUE_ID;
-    long maxOverdueMs = -1;
-    for (int queueId : queueIds) {
-      long overdueMs = computeOverdueMs(queueId);
-      if (overdueMs > maxOverdueMs) {
-        selectedId = queueId;
-        maxOverdueMs = overdueMs;
-      }
+    if (!queueIds.isEmpty()) {
+      metadata.limitTickClockLag(ShardMetadata.MAX_RETENTION_LAG_MS);
     }
+    if (!dueQueueIds.isEmpty()) {
+      return;
+    }
+    sweepStartMsByQueueId.keySet().retainAll(queueIds);
+    Map<Integer, Long> overdueMsByQueueId = Maps.toMap(queueIds, this::computeOverdueMs);
+    List<Integer> dueIds =
+        queueIds.stream()
+            .filter(queueId -> overdueMsByQueueId.getOrDefault(queueId, -1L) >= 0)
+            .sorted(Comparator.comparing(queueId -> -overdueMsByQueueId.getOrDefault(queueId, 0L)))
+            .toList();
     // A sweep cannot see a delayed message that is not yet migrated.
-    if (maxOverdueMs >= 0 && legacyDelays.pollCompletion()) {
-      sweeping = true;
-      sweepStartMsByQueueId.put(selectedId, runtime.loop.getMonotonicMs());
-      sweepPages(RowKey.of(Tables.STATE, runtime.getQueueRange(selectedId).start()));
+    if (!dueIds.isEmpty() && legacyDelays.pollCompletion()) {
+      dueQueueIds.addAll(dueIds);
+      startSweep();
     }
   }
 
@@ -86,16 +94,42 @@ public final class StateSweepScheduler implements ShardComponent {
     return nowMs - startMs - intervalMs;
   }
 
+  /** A queue without states costs one read, and neither a commit nor memory. */
+  private void startSweep() {
+    int queueId = dueQueueIds.element();
+    sweepStartMsByQueueId.put(queueId, runtime.loop.getMonotonicMs());
+    KeyRange range = runtime.getQueueRange(queueId);
+    RowKey from = RowKey.of(Tables.STATE, range.start());
+    TableScan.scanPage(
+        runtime,
+        from,
+        range.end(),
+        1,
+        page -> {
+          if (page.rows().isEmpty() && page.nextKey() == null) {
+            runtime.scheduleTask(0, this::finishSweep);
+          } else {
+            sweepPages(from);
+          }
+        });
+  }
+
   private void sweepPages(RowKey from) {
     sweeper.sweepPage(
         from,
-        nextKey ->
-            runtime.scheduleTask(
-                PAGE_PAUSE_MS, nextKey == null ? this::finishSweep : () -> sweepPages(nextKey)));
+        nextKey -> {
+          if (nextKey == null) {
+            runtime.scheduleTask(1, this::finishSweep);
+          } else {
+            runtime.scheduleTask(PAGE_PAUSE_MS, () -> sweepPages(nextKey));
+          }
+        });
   }
 
   private void finishSweep() {
-    sweeping = false;
-    startDueSweep();
+    dueQueueIds.remove();
+    if (!dueQueueIds.isEmpty()) {
+      startSweep();
+    }
   }
 }

@@ -235,12 +235,19 @@ public final class IdempotentSendHandler {
           .setNumber(metadata.allocateNumbers(isBatch ? IdempotentSends.MAX_BATCH_ENTRY_COUNT : 1));
     }
 
-    /** A late copy of the send that made {@code record} is a duplicate at any age. */
+    /**
+     * A late copy of the send that made {@code record} is a duplicate at any age. An exact window
+     * is also a maximum, but the tick clock stops while there is no leader. So the window also ends
+     * once it has passed by both the sender's and the leader's wall clock.
+     */
     private boolean isReplaceable(IdempotencyRecordRow record, Idempotency idempotency) {
       long createdAtMs = idempotency.getCreatedAtMs();
-      return idempotency.getExactWindowMs() != 0
-          && trimmer.isOlderThan(record, idempotency.getExactWindowMs())
-          && (createdAtMs == 0 || createdAtMs > record.getTimeMs());
+      long windowMs = idempotency.getExactWindowMs();
+      if (windowMs == 0 || (createdAtMs != 0 && createdAtMs <= record.getTimeMs())) {
+        return false;
+      }
+      return trimmer.isOlderThan(record, windowMs)
+          || Math.min(createdAtMs, runtime.loop.getWallClockMs()) - record.getTimeMs() > windowMs;
     }
 
     private IdempotentResult.Builder answerRepeat(

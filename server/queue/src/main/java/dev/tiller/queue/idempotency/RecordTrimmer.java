@@ -33,9 +33,6 @@ public final class RecordTrimmer implements ShardComponent {
   /** A record therefore lasts up to 1.25 windows. */
   private static final int SWEEPS_PER_WINDOW = 4;
 
-  /** An idle shard logs its tick clock this often, so that a failover loses little of it. */
-  private static final long CLOCK_LOG_INTERVAL_MS = 10_000;
-
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final Map<Integer, IdempotencyQueueRow.Builder> rowsByQueueId = new TreeMap<>();
@@ -45,8 +42,6 @@ public final class RecordTrimmer implements ShardComponent {
 
   /** The records that were replaced since the read of that page was requested. */
   private final Set<RowKey> replacedKeys = new HashSet<>();
-
-  private long clockLoggedAtMs;
 
   private record Turn(int queueId, RowKey from) {}
 
@@ -96,10 +91,8 @@ public final class RecordTrimmer implements ShardComponent {
     if (sweepingIds.isEmpty()) {
       readNextPage();
     }
-    if (metadata.getTickClockMs() - clockLoggedAtMs >= CLOCK_LOG_INTERVAL_MS
-        && rowsByQueueId.values().stream().anyMatch(IdempotencyQueueRow.Builder::getHasRecords)) {
-      clockLoggedAtMs = metadata.getTickClockMs();
-      runtime.store.requestCommit();
+    if (rowsByQueueId.values().stream().anyMatch(IdempotencyQueueRow.Builder::getHasRecords)) {
+      metadata.limitTickClockLag(ShardMetadata.MAX_RETENTION_LAG_MS);
     }
   }
 

@@ -56,7 +56,7 @@ public final class KeyEditor {
     this.loadSampler = loadSampler;
     recentArrivals = new RecentArrivals(metadata);
     timerRows = new TimerRows(runtime);
-    ttls = new MessageTtls(runtime.catalog, metadata, keys.getQueues());
+    ttls = new MessageTtls(runtime, metadata, keys.getQueues());
     tails = new TailEditor(runtime, metadata, keys, this);
   }
 
@@ -376,6 +376,9 @@ public final class KeyEditor {
     entry.headSequence += count;
     entry.headTimeExact = false;
     entry.messageCount -= count;
+    if (entry.messageCount == 0) {
+      ttls.onKeyEmptied(entry);
+    }
     entry.queue.recordCountChange(entry, -count);
     QueueRow.Builder counts = editCounts(entry);
     counts.setMessageCount(counts.getMessageCount() - count);

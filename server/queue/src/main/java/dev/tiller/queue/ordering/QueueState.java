@@ -87,6 +87,9 @@ public final class QueueState {
   /** Null until it is needed, which for most queues is never. */
   private @Nullable QueueTail tail;
 
+  /** Above the arrival number of each message with its own TTL that this leader has stored. */
+  long ttlEndNumber;
+
   QueueState(int queueId, KeyRange range, LongSupplier wallClock) {
     this.queueId = queueId;
     this.range = range;
@@ -111,6 +114,12 @@ public final class QueueState {
   /** Returns the part of {@link #getDepth} that is not yet due. */
   public long getDelayedDepth() {
     return counts.getDelayIndexRowCount() + counts.getUnindexedTimerCount();
+  }
+
+  /** Returns false only if no message of this shard is in its key's order. */
+  public boolean mayHaveDueMessages() {
+    boolean isEstimate = getRangeShare() < 1 && !counts.hasMessageCountError();
+    return isEstimate ? !hasNoKeys() : getDepth() > getDelayedDepth();
   }
 
   /** Returns the fraction of the queue's route keys that this shard has. */

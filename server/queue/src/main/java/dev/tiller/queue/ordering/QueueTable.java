@@ -44,6 +44,12 @@ public final class QueueTable {
     return queue != null ? queue : loadQueue(queueId);
   }
 
+  /** Returns a queue if its counts are in memory, or else null. */
+  public @Nullable QueueState findLoadedQueue(int queueId) {
+    QueueState queue = queues.get(queueId);
+    return queue != null && queue.isLoaded() ? queue : null;
+  }
+
   /** Returns the queues whose counts are in memory. */
   public List<QueueState> listLoadedQueues() {
     return queues.values().stream().filter(QueueState::isLoaded).toList();

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard's counters, secret and clock: one row, which every batch rewrites. */
 public final class ShardMetadata {
+  /** The {@link #limitTickClockLag} of the retention times that are only a minimum. */
+  public static final long MAX_RETENTION_LAG_MS = 10_000;
+
   /** The low bits of a tagged number. The others come from the leader's random ID. */
   private static final int COUNTER_BITS = 53;
 
@@ -19,6 +22,9 @@ public final class ShardMetadata {
   private final IssuerHistory issuers;
   private final ShardClock clock;
   private long lastTickMs;
+
+  /** The tick clock when a batch last logged it, or was requested for that. */
+  private long loggedTickClockMs;
 
   /** Continues from the stored row, or starts a new shard if {@code value} is null. */
   public ShardMetadata(ShardRuntime runtime, @Nullable ByteString value) {
@@ -33,6 +39,7 @@ public final class ShardMetadata {
     issuers = new IssuerHistory(runtime, row);
     clock = new ShardClock(runtime, row);
     lastTickMs = runtime.loop.getMonotonicMs();
+    loggedTickClockMs = row.getTickClockMs();
     runtime.metrics.currentParkedKeys.add(row.getParkedKeyCount());
     runtime.addStopAction(() -> runtime.metrics.currentParkedKeys.add(-row.getParkedKeyCount()));
   }
@@ -93,6 +100,17 @@ public final class ShardMetadata {
     row.setTickClockMs(row.getTickClockMs() + runtime.timing.tickMs());
   }
 
+  /**
+   * Logs the tick clock if no batch has done so for {@code maxLagMs}. Whoever has a retention time
+   * running calls it at each tick, because a new leader continues from the logged value.
+   */
+  public void limitTickClockLag(long maxLagMs) {
+    if (row.getTickClockMs() - loggedTickClockMs >= maxLagMs) {
+      loggedTickClockMs = row.getTickClockMs();
+      runtime.store.requestCommit();
+    }
+  }
+
   /** Returns the real time until the shard clock reaches {@code clockMs}. */
   public long getDelayMs(long clockMs) {
     return clock.getDelayMs(clockMs);
@@ -140,6 +158,7 @@ public final class ShardMetadata {
     }
     // A successor keeps the elapsed part of this tick. Otherwise frequent elections stop the clock.
     long tickClockMs = row.getTickClockMs();
+    loggedTickClockMs = tickClockMs;
     row.setTickClockMs(getPreciseTickClockMs());
     runtime.store.put(
         getRowKey(runtime.range.start()), amendment.apply(row.build()).toByteString());
