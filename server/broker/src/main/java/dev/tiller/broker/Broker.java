@@ -88,6 +88,7 @@ public final class Broker {
                 environment.loops(),
                 environment.checkpointExecutor(),
                 environment.readExecutor(),
+                environment.diskMonitorExecutor(),
                 environment.storage(),
                 settings.replication(),
                 environment.random(),
@@ -365,6 +366,11 @@ public final class Broker {
     private void applyRouting(ShardRouter router, Routing routing) {
       router.applyRouting(routing);
       router.getGrid().joinGrid(agent.getBrokerId(), settings.minGridBrokers());
+    }
+
+    @Override
+    public void onStorageHung(long hangMs) {
+      environment.fatalErrorHandler().accept(new StorageHangException(hangMs));
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
  * @param controlLoop runs the control agent; it may be one of {@code loops}
  * @param checkpointExecutor runs blocking writes, one at a time
  * @param readExecutor runs blocking reads
+ * @param diskMonitorExecutor measures the free disk space
  * @param backupExecutor runs the blocking tasks of backups and restores
  * @param planningExecutor runs the planner while this broker leads the controller
  * @param random used on every loop; it must not repeat its output after a restart
@@ -31,6 +32,7 @@ public record BrokerEnvironment(
     ClientLimits clientLimits,
     Executor checkpointExecutor,
     Executor readExecutor,
+    Executor diskMonitorExecutor,
     Executor backupExecutor,
     Executor planningExecutor,
     HostStorage storage,

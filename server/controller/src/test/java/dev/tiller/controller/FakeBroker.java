@@ -285,6 +285,11 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
+  public long getStorageHangMs() {
+    return 0;
+  }
+
+  @Override
   public long getFlushDelayMs() {
     return flushDelayMs;
   }
@@ -341,6 +346,11 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   @Override
   public void onRoutingChanged(Routing routing) {
     // Tests read the routing from the agent.
+  }
+
+  @Override
+  public void onStorageHung(long hangMs) {
+    throw new AssertionError("the storage of a fake broker never hangs");
   }
 
   @Override

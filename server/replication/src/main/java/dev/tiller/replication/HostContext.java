@@ -33,6 +33,7 @@ final class HostContext {
   final ReplicationMetrics metrics;
   final WaitLog waitLog;
   final CheckpointScheduler checkpoints;
+  final StorageHangDetector storageHangs;
 
   /** The monotonic time until which no {@link ReadStallDetector} reports a stall. */
   final AtomicLong readGraceDeadlineMs = new AtomicLong(Long.MIN_VALUE);
@@ -60,7 +61,12 @@ final class HostContext {
     shardStore = new ShardStore(storage);
     memory = recovered.memory();
     disk =
-        new DiskMonitor(storage, memory, loops::getUnappliedBytes, settings.disk().reserveBytes());
+        new DiskMonitor(
+            storage,
+            environment.diskMonitorExecutor(),
+            memory,
+            loops::getUnappliedBytes,
+            settings.disk().reserveBytes());
     memory.setReferencePolicy(
         new LiveReferencePolicy(storage, disk, settings.checkpoints().bufferBytes()));
     cutSnapshots =
@@ -87,6 +93,9 @@ final class HostContext {
             metrics,
             environment.loops().get(0),
             loops);
+    storageHangs =
+        new StorageHangDetector(
+            storage, disk, readGraceDeadlineMs, environment.loops().get(0), settings.tickMs());
   }
 
   /**

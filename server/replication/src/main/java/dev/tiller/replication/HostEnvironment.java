@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  * @param loops an exception that escapes from one of their tasks must halt the broker
  * @param checkpointExecutor runs blocking writes to the checkpoint store, one at a time
  * @param readExecutor runs blocking reads of the checkpoint store and the WAL
+ * @param diskMonitorExecutor measures the free space, which must not wait for other work
  * @param random must not repeat its output after a restart
  * @param fatalErrorHandler halts the broker after a storage failure; called on any thread
  * @param serviceFactory creates the service of a shard that this broker has begun to lead
@@ -31,6 +32,7 @@ public record HostEnvironment(
     List<EventLoop> loops,
     Executor checkpointExecutor,
     Executor readExecutor,
+    Executor diskMonitorExecutor,
     HostStorage storage,
     ReplicationSettings settings,
     RandomGenerator random,

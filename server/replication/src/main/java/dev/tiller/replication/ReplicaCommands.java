@@ -167,6 +167,11 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
+  public long getStorageHangMs() {
+    return loops.host.storageHangs.getHangMs();
+  }
+
+  @Override
   public List<LoopTimes> listLoopTimes() {
     return loops.getLoops().stream().map(loop -> loop.io.waits.getLoopTimes()).toList();
   }

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import com.google.common.primitives.Longs;
 import dev.tiller.protocol.waits.WaitProbes;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Wait;
@@ -94,7 +95,8 @@ final class ReplicaLoop {
   }
 
   private long getStoreStallMs() {
-    return Math.max(io.getReadStallMs(), host.checkpoints.getStallMs());
+    return Longs.max(
+        io.getReadStallMs(), host.checkpoints.getStallMs(), host.storageHangs.getHangMs());
   }
 
   /**
@@ -195,6 +197,9 @@ final class ReplicaLoop {
   private void onTick() {
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     io.onTick();
+    if (io.loopIndex == 0) {
+      host.storageHangs.onTick();
+    }
     long previousIntervalCount = stallIntervalCount;
     stallIntervalCount = getStoreStallMs() / STALL_TRANSFER_INTERVAL_MS;
     if (starvation.recordTick(eventLoop.getMonotonicMs())

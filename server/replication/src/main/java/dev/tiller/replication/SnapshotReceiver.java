@@ -61,7 +61,6 @@ final class SnapshotReceiver {
     long receivedBytes;
     long receivedSequence;
     long acknowledgedSequence;
-    long throttledUntilNanos = Long.MIN_VALUE;
     int idleTicks;
     boolean hasLastChunk;
 
@@ -122,12 +121,14 @@ final class SnapshotReceiver {
       return;
     }
     int timeoutTicks = SnapshotSender.TIMEOUT_COUNT * host.settings.raft().electionTicks();
-    if (eventLoop.getMonotonicNanos() < transfer.throttledUntilNanos) {
+    if (transfer.receivedSequence == transfer.acknowledgedSequence) {
+      if (++transfer.idleTicks >= timeoutTicks) {
+        abortTransfer();
+      }
+    } else if (!host.storageHangs.hasTimedOut() && !host.disk.isSpaceScarce()) {
+      // A chunk waits for the rate limit or for the store.
       sendReply(
           transfer.senderId, transfer.offer.getTransferId(), transfer.acknowledgedSequence, true);
-    } else if (transfer.receivedSequence == transfer.acknowledgedSequence
-        && ++transfer.idleTicks >= timeoutTicks) {
-      abortTransfer();
     }
   }
 
@@ -289,7 +290,6 @@ final class SnapshotReceiver {
           chunk.getUpdate()
               ? 0
               : host.snapshotThrottle.reserveBytes(batch.getSizeBytes(), nowNanos);
-      current.throttledUntilNanos = nowNanos + delayNanos;
       writer.writeBatch(batch);
       writer.submitTask(
           () -> eventLoop.scheduleNanos(delayNanos, () -> acknowledgeChunk(current, sequence)));

@@ -23,8 +23,14 @@ import org.jspecify.annotations.Nullable;
  * by the shard's loop.
  */
 final class SnapshotSender {
-  /** Election timeouts without progress after which either side ends a transfer. */
+  /**
+   * Election timeouts without a message after which either side ends a transfer. A side that waits
+   * for its rate limit or its disk sends one at each tick, unless that disk hangs.
+   */
   static final int TIMEOUT_COUNT = 5;
+
+  /** Ends a transfer whose read hangs while the broker's other reads complete. */
+  private static final int MAX_READ_MS = 300_000;
 
   private final ShardIo shard;
   private final RaftNode node;
@@ -54,6 +60,7 @@ final class SnapshotSender {
   private int delayedChunkCount;
 
   private boolean isReading;
+  private long readMs;
   private int waitTicks;
   private boolean isClosed;
 
@@ -115,7 +122,12 @@ final class SnapshotSender {
 
   void onTick() {
     fillWindow();
-    if (delayedChunkCount > 0) {
+    readMs = isReading ? readMs + host.settings.tickMs() : 0;
+    if (readMs > MAX_READ_MS || host.storageHangs.hasTimedOut()) {
+      close();
+      return;
+    }
+    if (isReading || delayedChunkCount > 0) {
       SnapshotChunk.Builder keepAlive = SnapshotChunk.newBuilder().setTransferId(transferId);
       shard.sendMessage(receiverId, PeerMessage.newBuilder().setSnapshotChunk(keepAlive));
     }
@@ -193,6 +205,7 @@ final class SnapshotSender {
 
   private void onChunksRead(List<SnapshotChunk.Builder> chunks) {
     isReading = false;
+    readMs = 0;
     if (!isClosed) {
       chunks.forEach(this::scheduleChunk);
       fillWindow();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.fixture.TestThread;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +131,39 @@ class SnapshotTest {
 
     assertThat(follower.getMetric("snapshots.aborted")).isEqualTo(1);
     assertThat(follower.getMetric("snapshots.installed")).isEqualTo(1);
+  }
+
+  @Test
+  void transferOutlastsASlowStoreOfTheReceiver() {
+    verifyTransferOutlastsPauses(follower.checkpointThread);
+  }
+
+  @Test
+  void transferOutlastsSlowReadsOfTheSender() {
+    verifyTransferOutlastsPauses(leader.readThread);
+  }
+
+  @Test
+  void transferEndsIfTheStoreOfTheReceiverHangs() {
+    follower.checkpointThread.pause();
+
+    cluster.advanceMs(40_000);
+
+    assertThat(follower.getMetric("snapshots.aborted")).isPositive();
+  }
+
+  /** Each pause exceeds the transfer's timeout of 2.5 s. */
+  private void verifyTransferOutlastsPauses(TestThread thread) {
+    for (int count = 0; count < 200 && follower.getMetric("snapshots.installed") == 0; count++) {
+      thread.pause();
+      cluster.advanceMs(4000);
+      thread.resume();
+      cluster.advanceMs(10);
+    }
+
+    assertThat(follower.getMetric("snapshots.aborted")).isZero();
+    assertThat(follower.getMetric("snapshots.installed")).isEqualTo(1);
+    cluster.assertStoresConverge();
   }
 
   /** Returns the bytes that the leader reads in response to one acknowledgement. */

@@ -79,6 +79,7 @@ public final class BrokerServer implements AutoCloseable {
             limits,
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),
+            pools.createPool("disk-monitor", 1),
             pools.createPool("backup", BackupEnvironment.CONCURRENT_TASK_COUNT + 1),
             pools.createPool("planner", 1),
             new DiskStorage(directory, settings, pools, registry, this::onFatalError),

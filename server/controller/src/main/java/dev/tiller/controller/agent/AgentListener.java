@@ -12,4 +12,7 @@ public interface AgentListener {
 
   /** Reports, once, that an operator removed this broker from the cluster. It should shut down. */
   void onRemoved();
+
+  /** Reports, once, that the storage hangs and that no shard needs this broker. It must halt. */
+  void onStorageHung(long hangMs);
 }

@@ -195,9 +195,9 @@ final class AgentRequestHandler {
     localView.pollReplicas(
         reports -> {
           InternalResponse.Builder response = InternalResponse.newBuilder();
-          response
-              .getReplicaListBuilder()
-              .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports);
+          boolean isLeaving =
+              isStopping.getAsBoolean() || context.environment().replicas().getStorageHangMs() > 0;
+          response.getReplicaListBuilder().addAllReplicas(isLeaving ? List.of() : reports);
           sendInternalResponse(call, response);
         });
   }

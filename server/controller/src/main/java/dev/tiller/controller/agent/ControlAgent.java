@@ -283,6 +283,7 @@ public final class ControlAgent implements AutoCloseable {
 
   private void onJoined() {
     LOGGER.info("Running as broker {} of cluster {}", getBrokerId(), getClusterId());
+    new StorageWatchdog(context, localView).scheduleCheck();
     context.environment().listener().onJoined(getClusterId(), getBrokerId());
     localView.publishExclusions();
     context.environment().replicas().start(getBrokerId());

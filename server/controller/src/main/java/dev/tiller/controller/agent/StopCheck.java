@@ -32,9 +32,13 @@ final class StopCheck {
    * The outcome of a check.
    *
    * @param fault the reason that a shard would be unavailable
+   * @param keepsQuorums whether the fault, if any, concerns only this broker's own replicas
    * @param unelectableIdsByShard the followers that reach no quorum without this broker
    */
-  record Result(Optional<String> fault, Map<Integer, Set<Integer>> unelectableIdsByShard) {}
+  record Result(
+      Optional<String> fault,
+      boolean keepsQuorums,
+      Map<Integer, Set<Integer>> unelectableIdsByShard) {}
 
   private record Link(int sourceId, int targetId) {}
 
@@ -169,14 +173,15 @@ final class StopCheck {
 
   private void finishIfComplete() {
     if (pendingPeerIds.isEmpty() && pendingLinks.isEmpty()) {
+      List<String> quorumFaults =
+          streamAllRoutes().map(this::checkQuorum).flatMap(Optional::stream).toList();
       Optional<String> fault =
           Stream.concat(
-                  streamAllRoutes().map(this::checkQuorum),
-                  routes.stream().map(this::checkOwnReplica))
-              .flatMap(Optional::stream)
+                  quorumFaults.stream(),
+                  routes.stream().map(this::checkOwnReplica).flatMap(Optional::stream))
               .sorted(Comparator.comparing(reason -> reason.endsWith(UNREPLICATED)))
               .findFirst();
-      callback.accept(new Result(fault, unelectableIdsByShard));
+      callback.accept(new Result(fault, quorumFaults.isEmpty(), unelectableIdsByShard));
     }
   }
 
@@ -245,7 +250,7 @@ final class StopCheck {
   private Optional<String> describeFault(int peerId, int shardId) {
     ReplicaReport report = getReport(peerId, shardId);
     if (!report.hasRoute()) {
-      return Optional.of("is unreachable, is stopping or has no replica");
+      return Optional.of("is unreachable, is stopping, has a hung disk or has no replica");
     }
     if (!report.getVerified()) {
       return Optional.of("restarted and its disk is unverified");

@@ -237,6 +237,11 @@ public final class ListStore implements CheckpointStore {
   }
 
   @Override
+  public long getWriteProgress() {
+    return store.getWriteProgress();
+  }
+
+  @Override
   public long getFreeDiskBytes() {
     return store.getFreeDiskBytes();
   }

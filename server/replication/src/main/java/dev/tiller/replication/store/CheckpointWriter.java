@@ -30,6 +30,7 @@ public final class CheckpointWriter {
   private boolean isRunning;
   private final AtomicBoolean isAwaitingRetry = new AtomicBoolean();
   private final AtomicLong batchCount = new AtomicLong();
+  private final AtomicLong stepCount = new AtomicLong();
   private volatile boolean isOutOfSpace;
 
   // Only the running task uses these three fields.
@@ -88,6 +89,18 @@ public final class CheckpointWriter {
     executor.execute(this::runQueuedTasks);
   }
 
+  /** Returns the number of tasks and flushes that have completed. */
+  public long getStepCount() {
+    return stepCount.get();
+  }
+
+  /** Returns whether a task or flush is running or waiting. */
+  public boolean isBusy() {
+    synchronized (lock) {
+      return isRunning;
+    }
+  }
+
   /** Returns whether the last attempted step failed for lack of space. */
   boolean isOutOfSpace() {
     return isOutOfSpace;
@@ -122,6 +135,7 @@ public final class CheckpointWriter {
   private boolean tryStep(Runnable step) {
     try {
       step.run();
+      stepCount.incrementAndGet();
       isOutOfSpace = false;
       return true;
     } catch (OutOfSpaceException e) {

@@ -12,6 +12,7 @@ import dev.tiller.storage.checkpoint.StoreUsage;
 import dev.tiller.storage.wal.WalUsage;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -47,6 +48,7 @@ public final class DiskMonitor {
   private static final int COPY_COUNT = 2;
 
   private final OpenStorage storage;
+  private final Executor measurementExecutor;
   private final BufferMemory memory;
   private final LongSupplier unappliedBytes;
   private final long reserveBytes;
@@ -71,13 +73,19 @@ public final class DiskMonitor {
   /**
    * Takes the first measurement, which blocks.
    *
+   * @param measurementExecutor has no other work: admitted bytes count as used until a measurement
    * @param unappliedBytes the size of the admitted entries that were unapplied at the last tick
    */
   public DiskMonitor(
-      OpenStorage storage, BufferMemory memory, LongSupplier unappliedBytes, long reserveBytes) {
+      OpenStorage storage,
+      Executor measurementExecutor,
+      BufferMemory memory,
+      LongSupplier unappliedBytes,
+      long reserveBytes) {
     this.unappliedBytes = unappliedBytes;
     this.memory = memory;
     this.storage = storage;
+    this.measurementExecutor = measurementExecutor;
     this.reserveBytes = reserveBytes;
     measureSpace();
   }
@@ -149,6 +157,11 @@ public final class DiskMonitor {
     return COPY_COUNT * sizeBytes <= getRecoveryBytes();
   }
 
+  /** Returns whether a checkpoint lacks space or is about to. */
+  public boolean isSpaceScarce() {
+    return storage.getWriter().isOutOfSpace() || freeBytes < scaleToCapacity(reserveBytes) / 8;
+  }
+
   public DiskReserve getReserve() {
     return reserve;
   }
@@ -165,14 +178,12 @@ public final class DiskMonitor {
 
   private void onTick(EventLoop loop, int intervalMs) {
     loop.schedule(intervalMs, () -> onTick(loop, intervalMs));
-    storage
-        .getWal()
-        .setSpaceScarce(
-            storage.getWriter().isOutOfSpace() || freeBytes < scaleToCapacity(reserveBytes) / 8);
+    storage.getWal().setSpaceScarce(isSpaceScarce());
     storage.getWal().retryAllocation();
     storage.getWriter().retryWrites();
     if (isMeasuring.compareAndSet(false, true)) {
-      storage.submitTask(
+      storage.submit(
+          measurementExecutor,
           () -> {
             measureSpace();
             isMeasuring.set(false);

@@ -4,6 +4,7 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.WriteAheadLog;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -22,6 +23,8 @@ public final class OpenStorage implements AutoCloseable {
   private final CheckpointWriter writer;
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final AtomicLong submittedTaskCount = new AtomicLong();
+  private final AtomicLong completedTaskCount = new AtomicLong();
 
   public OpenStorage(
       Parts parts,
@@ -82,7 +85,23 @@ public final class OpenStorage implements AutoCloseable {
 
   /** Runs a blocking task on the read executor. */
   public void submitTask(Runnable task) {
-    submit(readExecutor, task);
+    submittedTaskCount.incrementAndGet();
+    submit(
+        readExecutor,
+        () -> {
+          task.run();
+          completedTaskCount.incrementAndGet();
+        });
+  }
+
+  /** Returns the number of tasks that the read executor has received. */
+  public long getSubmittedTaskCount() {
+    return submittedTaskCount.get();
+  }
+
+  /** Returns the number of tasks that the read executor has finished. */
+  public long getCompletedTaskCount() {
+    return completedTaskCount.get();
   }
 
   /** Closes the files without flushing. Queued tasks are skipped. */
@@ -95,7 +114,8 @@ public final class OpenStorage implements AutoCloseable {
     }
   }
 
-  private void submit(Executor executor, Runnable task) {
+  /** Runs {@code task} on {@code executor}, and halts the broker if it fails. */
+  void submit(Executor executor, Runnable task) {
     if (!isStopped.get()) {
       executor.execute(() -> runTask(task));
     }

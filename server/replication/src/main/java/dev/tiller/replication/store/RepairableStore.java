@@ -228,6 +228,13 @@ public final class RepairableStore implements CheckpointStore {
   }
 
   @Override
+  public long getWriteProgress() {
+    StoreCopy target = copy;
+    return current.getWriteProgress()
+        + (target == null ? 0 : target.getReplacement().getWriteProgress());
+  }
+
+  @Override
   public long getFreeDiskBytes() {
     return runQuery(() -> current.getFreeDiskBytes());
   }

@@ -16,6 +16,9 @@ import java.util.function.IntPredicate;
  * leadership, so the caller repeats them until {@link #listReplicas} shows their effect.
  */
 public interface ReplicaManager {
+  /** The {@link #getStorageHangMs} at which a broker counts as failed. */
+  int STORAGE_HANG_TIMEOUT_MS = 30_000;
+
   /** The membership index with which {@link #removeReplica} deletes a retired shard. */
   long RETIRED_INDEX = Long.MAX_VALUE;
 
@@ -111,6 +114,12 @@ public interface ReplicaManager {
 
   /** Returns the age of the oldest unflushed log write at the last tick, or 0. */
   long getFlushDelayMs();
+
+  /**
+   * Returns for how long the checkpoint store's writes, or all reads, have made no progress. It is
+   * 0 below a third of {@link #STORAGE_HANG_TIMEOUT_MS}, and for a disk that is only slow or full.
+   */
+  long getStorageHangMs();
 
   /** Returns the running totals of each loop that owns replicas. */
   List<LoopTimes> listLoopTimes();

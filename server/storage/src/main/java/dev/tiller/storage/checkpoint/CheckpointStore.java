@@ -89,6 +89,14 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
    */
   boolean isDamaged();
 
+  /**
+   * Returns a number that changes while a flush or compaction advances, however slowly. It does not
+   * block. A store whose calls never wait for such work returns a constant.
+   */
+  default long getWriteProgress() {
+    return 0;
+  }
+
   /** Returns the space available to this process on the store's volume. */
   long getFreeDiskBytes();
 

@@ -28,7 +28,6 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
@@ -79,6 +78,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private final CorrectedFiles correctedFiles;
   private final MeterRegistry registry;
   private final List<Meter> meters;
+  private final LongSupplier writeProgress;
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /**
@@ -114,6 +114,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     this.database = database;
     this.blobCollectionPolicy = new BlobCollectionPolicy(database);
     this.registry = registry;
+    this.writeProgress = createCounter(options::getWriteProgress);
     this.meters =
         List.of(
             registerCounter("tiller.checkpoint.bytes", options::getWrittenBytes),
@@ -472,23 +473,31 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     return directory.toFile().getUsableSpace();
   }
 
-  /** Reading the counter neither blocks nor fails while the store is being closed and replaced. */
+  @Override
+  public long getWriteProgress() {
+    return writeProgress.getAsLong();
+  }
+
   private Meter registerCounter(String name, LongSupplier query) {
+    LongSupplier counter = createCounter(query);
+    return FunctionCounter.builder(name, this, store -> counter.getAsLong()).register(registry);
+  }
+
+  /** Reading the counter neither blocks nor fails while the store is being closed and replaced. */
+  private LongSupplier createCounter(LongSupplier query) {
     AtomicLong lastValue = new AtomicLong();
-    ToDoubleFunction<RocksDbCheckpointStore> readValue =
-        store -> {
-          if (lifecycleLock.readLock().tryLock()) {
-            try {
-              if (!closed) {
-                lastValue.set(query.getAsLong());
-              }
-            } finally {
-              lifecycleLock.readLock().unlock();
-            }
+    return () -> {
+      if (lifecycleLock.readLock().tryLock()) {
+        try {
+          if (!closed) {
+            lastValue.set(query.getAsLong());
           }
-          return lastValue.doubleValue();
-        };
-    return FunctionCounter.builder(name, this, readValue).register(registry);
+        } finally {
+          lifecycleLock.readLock().unlock();
+        }
+      }
+      return lastValue.get();
+    };
   }
 
   @Override

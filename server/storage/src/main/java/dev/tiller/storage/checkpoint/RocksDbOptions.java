@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -49,7 +50,16 @@ final class RocksDbOptions implements AutoCloseable {
    */
   private static final int MEMTABLE_BYTES_PER_WINDOW_ROW = 256;
 
-  private final Statistics statistics = new Statistics(EnumSet.allOf(HistogramType.class));
+  /** A sync moves no bytes that RocksDB counts, but can take seconds. */
+  private static final Set<HistogramType> SYNC_HISTOGRAMS =
+      Set.of(
+          HistogramType.TABLE_SYNC_MICROS,
+          HistogramType.COMPACTION_OUTFILE_SYNC_MICROS,
+          HistogramType.BLOB_DB_BLOB_FILE_SYNC_MICROS,
+          HistogramType.MANIFEST_FILE_SYNC_MICROS);
+
+  private final Statistics statistics =
+      new Statistics(EnumSet.complementOf(EnumSet.copyOf(SYNC_HISTOGRAMS)));
   private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final TablePropertiesCollectorFactory tombstoneCollector;
   private final Cache cache;
@@ -126,6 +136,15 @@ final class RocksDbOptions implements AutoCloseable {
   long getWrittenBytes() {
     return statistics.getTickerCount(TickerType.FLUSH_WRITE_BYTES)
         + statistics.getTickerCount(TickerType.COMPACT_WRITE_BYTES);
+  }
+
+  /** Returns a sum that grows with each write, sync or read of a flush or compaction. */
+  long getWriteProgress() {
+    return rateLimiter.getTotalBytesThrough()
+        + statistics.getTickerCount(TickerType.COMPACT_READ_BYTES)
+        + SYNC_HISTOGRAMS.stream()
+            .mapToLong(type -> statistics.getHistogramData(type).getCount())
+            .sum();
   }
 
   /** Returns the bytes that cache misses have loaded from table files. */

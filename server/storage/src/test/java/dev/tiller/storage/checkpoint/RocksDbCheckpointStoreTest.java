@@ -21,8 +21,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -58,6 +60,24 @@ class RocksDbCheckpointStoreTest {
   @AfterEach
   void closeStore() {
     store.close();
+  }
+
+  @Test
+  void writeProgressChangesDuringASlowFlush() {
+    store.close();
+    store =
+        RocksDbCheckpointStore.open(
+            directory, new RocksDbSettings(1 << 20, 64 << 20, 1024, 2, 2 << 20), registry);
+    putRows(BLOB_VALUE);
+    Set<Long> progressValues = new HashSet<>();
+
+    CompletableFuture<Void> flush = CompletableFuture.runAsync(store::flush);
+    while (!flush.isDone()) {
+      progressValues.add(store.getWriteProgress());
+    }
+
+    flush.join();
+    assertThat(progressValues).hasSizeGreaterThan(10);
   }
 
   @Test

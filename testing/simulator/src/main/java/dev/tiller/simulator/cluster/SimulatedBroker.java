@@ -6,9 +6,11 @@ import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
+import dev.tiller.broker.StorageHangException;
 import dev.tiller.replication.list.ListReader;
 import dev.tiller.replication.list.ValueReader;
 import dev.tiller.replication.store.HostStorage;
+import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.simulator.disk.SimulatedDisk;
 import dev.tiller.simulator.network.SimulatedNetwork;
 import dev.tiller.simulator.runtime.Hardware;
@@ -71,6 +73,9 @@ public final class SimulatedBroker {
   private SimulatedProcess process;
   private @Nullable Broker broker;
   private @Nullable WriteAheadLog wal;
+  private @Nullable SimulatedThread storeThread;
+  private boolean hasStalledStorage;
+  private int hangHaltCount;
   private boolean removed;
   private int quarantineCount;
 
@@ -138,14 +143,17 @@ public final class SimulatedBroker {
     while (loops.size() < shared.settings().loopCount()) {
       loops.add(process.createThread(LOOP_WAKEUP_NANOS));
     }
+    storeThread = createDiskThread();
+    hasStalledStorage = false;
     BrokerEnvironment environment =
         new BrokerEnvironment(
             List.copyOf(loops),
             hardware == null ? loops.get(0) : process.createThread(LOOP_WAKEUP_NANOS),
             shared.network(),
             CLIENT_LIMITS,
-            createDiskThread(),
+            storeThread,
             createReadExecutor(),
+            process.createThread(LOOP_WAKEUP_NANOS),
             createBackupExecutor(),
             process.createThread(LOOP_WAKEUP_NANOS),
             new Storage(),
@@ -177,6 +185,7 @@ public final class SimulatedBroker {
 
   /** Delays every further disk operation of the current process. */
   public void setDiskDelayMs(int delayMs) {
+    hasStalledStorage |= delayMs >= ReplicaManager.STORAGE_HANG_TIMEOUT_MS;
     diskThreads.forEach(thread -> thread.setDelayMs(delayMs));
   }
 
@@ -197,7 +206,19 @@ public final class SimulatedBroker {
 
   /** Blocks the reads of rows, while the log and checkpoints continue. */
   public void stallReads(long durationMs) {
+    hasStalledStorage = true;
     readThreads.forEach(thread -> thread.stallForMs(durationMs));
+  }
+
+  /** Blocks the writes of the checkpoint store, while the log and reads continue. */
+  public void stallStore(long durationMs) {
+    hasStalledStorage = true;
+    Objects.requireNonNull(storeThread).stallForMs(durationMs);
+  }
+
+  /** Returns how often a process has halted for a stall of its store or reads. */
+  public int getHangHaltCount() {
+    return hangHaltCount;
   }
 
   @Override
@@ -230,7 +251,9 @@ public final class SimulatedBroker {
   }
 
   private void onFatalError(Throwable error) {
-    if (!disk.explainsError(error)) {
+    if (error instanceof StorageHangException && hasStalledStorage) {
+      hangHaltCount++;
+    } else if (!disk.explainsError(error)) {
       scheduler.reportFailure(error);
     }
     scheduler.addCount("broker.halt", 1);
