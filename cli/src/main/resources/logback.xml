@@ -18,6 +18,9 @@
   <!-- Suppresses the notice that one of the two appenders is unused. -->
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
   <logger name="io.netty" level="WARN"/>
+  <!-- At DEBUG these log S3 requests with their credentials and bodies. -->
+  <logger name="software.amazon.awssdk" level="WARN"/>
+  <logger name="org.apache.hc" level="WARN"/>
   <!-- The audit log does not depend on TILLER_LOG_LEVEL. -->
   <logger name="dev.tiller.shard.AuditLog" level="INFO"/>
   <root level="${TILLER_LOG_LEVEL:-INFO}">

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the commands print about a backup. Only a complete one has the last four values.
  *
- * @param status {@code complete}, {@code incomplete} without a manifest, {@code invalid}, or {@code
- *     recovery} for the files of a recovery in place
+ * @param status {@code complete}, {@code incomplete} without a manifest, {@code invalid}, {@code
+ *     archived}, or {@code recovery} for the files of a recovery in place
  */
 record BackupSummary(
     String backupId,

@@ -1,5 +1,6 @@
 package dev.tiller.cli.backup;
 
+import dev.tiller.backup.ArchivedBackupException;
 import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.InvalidBackupException;
@@ -41,6 +42,8 @@ final class ListBackupsCommand extends LocationCommand {
       return BackupReader.findBackup(location, backupId)
           .map(BackupSummary::describeComplete)
           .orElse(BackupSummary.describeUnusable(backupId, "incomplete"));
+    } catch (ArchivedBackupException e) {
+      return BackupSummary.describeUnusable(backupId, "archived");
     } catch (InvalidBackupException e) {
       return BackupSummary.describeUnusable(backupId, "invalid");
     }

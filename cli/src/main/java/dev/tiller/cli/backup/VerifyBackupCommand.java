@@ -5,6 +5,7 @@ import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.format.ShardBackup;
 import dev.tiller.cli.common.Table;
 import dev.tiller.controller.backup.BackupCatalog;
+import dev.tiller.controller.backup.BackupSelection;
 import java.io.IOException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -34,7 +35,7 @@ final class VerifyBackupCommand extends LocationCommand {
 
   @Override
   protected void runCommand(BackupLocation location) throws IOException, InterruptedException {
-    BackupReader backup = BackupReader.openBackup(location, backupId);
+    BackupReader backup = BackupSelection.openBackup(location, backupId);
     BackupCatalog.readCatalog(backup);
     ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
     try {

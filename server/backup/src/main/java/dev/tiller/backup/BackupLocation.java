@@ -20,6 +20,9 @@ public interface BackupLocation extends AutoCloseable {
   /** Returns the names of the directories, in any order. */
   List<String> listDirectories() throws IOException;
 
+  /** Makes the running and later calls fail soon, where the storage allows that. */
+  default void cancelRequests() {}
+
   @Override
   default void close() {}
 }

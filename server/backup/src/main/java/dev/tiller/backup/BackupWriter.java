@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Writes one backup: a file for each shard, and then the manifest. The catalog is the rows of the
@@ -68,6 +69,9 @@ public final class BackupWriter {
                 shards.stream().sorted(Comparator.comparingLong(ShardBackup::getStartKey)).toList())
             .build();
     Manifests.writeManifest(location, manifest);
+    if (!Manifests.readManifest(location, backupId).equals(Optional.of(manifest))) {
+      throw new IOException(location + " does not return the manifest that it has accepted");
+    }
     return manifest;
   }
 }

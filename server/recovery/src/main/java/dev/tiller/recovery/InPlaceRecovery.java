@@ -105,7 +105,7 @@ public final class InPlaceRecovery {
     long nowMs = System.currentTimeMillis();
     RowRewriter.Parameters parameters =
         new RowRewriter.Parameters(nowMs, nowMs, random.nextLong(), random.nextLong());
-    String recoveryId = BackupIds.createId(nowMs, random.nextInt());
+    String recoveryId = BackupIds.createNextId(location, nowMs, random.nextInt());
     BackupWriter writer = new BackupWriter(location, recoveryId);
     List<ShardBackup> entries = new ArrayList<>();
     entries.add(

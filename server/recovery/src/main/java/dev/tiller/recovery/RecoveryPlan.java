@@ -86,7 +86,7 @@ public final class RecoveryPlan {
   public String writeBackup(BackupLocation location, Consumer<String> progressListener)
       throws IOException {
     long nowMs = System.currentTimeMillis();
-    String backupId = BackupIds.createId(nowMs, new SecureRandom().nextInt());
+    String backupId = BackupIds.createNextId(location, nowMs, new SecureRandom().nextInt());
     BackupWriter backup = new BackupWriter(location, backupId);
     List<ShardBackup> entries = new ArrayList<>();
     entries.add(

@@ -54,12 +54,19 @@ final class ResumingStream extends InputStream {
         }
         response.abort();
         response = source.openAt(position);
+        if (response.response().contentLength() != sizeBytes - position) {
+          throw new IOException("the server has not continued at byte " + position, e);
+        }
       }
     }
   }
 
   @Override
   public void close() throws IOException {
+    if (position < sizeBytes) {
+      // Otherwise the client would read the rest of the object, to reuse the connection.
+      response.abort();
+    }
     response.close();
   }
 }

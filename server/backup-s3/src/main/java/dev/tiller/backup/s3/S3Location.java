@@ -1,23 +1,29 @@
 package dev.tiller.backup.s3;
 
+import dev.tiller.backup.ArchivedBackupException;
 import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.FileUpload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores backups under a prefix of a bucket. The client retries requests that fail transiently. */
 final class S3Location implements BackupLocation {
@@ -26,15 +32,33 @@ final class S3Location implements BackupLocation {
   /** S3 allows 10,000 parts, so a file can have 290 GiB. */
   private static final int PARTS_PER_DOUBLING = 2500;
 
+  /** A call ends after the time of this many attempts that stall. */
+  private static final int MAX_STALLED_ATTEMPTS = 3;
+
+  /** S3 may take minutes to combine the parts, during which it sends white space. */
+  private static final int COMPLETION_TIMEOUT_FACTOR = 12;
+
+  /** The bucket's lifecycle rules remove an upload whose deletion has failed. */
+  private static final Duration DELETION_TIMEOUT = Duration.ofSeconds(5);
+
   private final S3Client client;
+  private final CancellableHttpClient httpClient;
   private final String bucket;
   private final String prefix;
+  private final Duration attemptTimeout;
 
-  /** Takes ownership of {@code client}. The {@code prefix} is empty or ends with a slash. */
-  S3Location(S3Client client, String bucket, String prefix) {
+  /** Takes ownership of the clients. The {@code prefix} is empty or ends with a slash. */
+  S3Location(
+      S3Client client,
+      CancellableHttpClient httpClient,
+      String bucket,
+      String prefix,
+      Duration attemptTimeout) {
     this.client = client;
+    this.httpClient = httpClient;
     this.bucket = bucket;
     this.prefix = prefix;
+    this.attemptTimeout = attemptTimeout;
   }
 
   @Override
@@ -47,7 +71,10 @@ final class S3Location implements BackupLocation {
     return new ResumingStream(
         offset -> {
           GetObjectRequest.Builder request =
-              GetObjectRequest.builder().bucket(bucket).key(prefix + path);
+              GetObjectRequest.builder()
+                  .bucket(bucket)
+                  .key(prefix + path)
+                  .overrideConfiguration(createTimeouts(1));
           if (offset > 0) {
             request.range("bytes=" + offset + "-");
           }
@@ -61,7 +88,12 @@ final class S3Location implements BackupLocation {
         () ->
             client
                 .listObjectsV2Paginator(
-                    request -> request.bucket(bucket).prefix(prefix).delimiter("/"))
+                    request ->
+                        request
+                            .bucket(bucket)
+                            .prefix(prefix)
+                            .delimiter("/")
+                            .overrideConfiguration(createTimeouts(1)))
                 .commonPrefixes()
                 .stream()
                 .map(
@@ -70,8 +102,14 @@ final class S3Location implements BackupLocation {
   }
 
   @Override
+  public void cancelRequests() {
+    httpClient.cancelRequests();
+  }
+
+  @Override
   public void close() {
     client.close();
+    httpClient.close();
   }
 
   @Override
@@ -79,11 +117,22 @@ final class S3Location implements BackupLocation {
     return ("s3://" + bucket + "/" + prefix).replaceFirst("/$", "");
   }
 
+  private AwsRequestOverrideConfiguration createTimeouts(int factor) {
+    Duration timeout = attemptTimeout.multipliedBy(factor);
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallAttemptTimeout(timeout)
+        .apiCallTimeout(timeout.multipliedBy(MAX_STALLED_ATTEMPTS))
+        .build();
+  }
+
   private <T> T callServer(Supplier<T> request) throws IOException {
     try {
       return request.get();
     } catch (NoSuchKeyException e) {
       throw new NoSuchFileException(toString(), null, e.getMessage());
+    } catch (InvalidObjectStateException e) {
+      throw new ArchivedBackupException(
+          this + ": a file is archived, so retrieve it first: " + e.getMessage());
     } catch (NoSuchBucketException e) {
       throw new IOException(this + ": the bucket does not exist", e);
     } catch (SdkException e) {
@@ -125,7 +174,15 @@ final class S3Location implements BackupLocation {
     public void commit() throws IOException {
       if (uploadId == null) {
         callServer(
-            () -> client.putObject(request -> request.bucket(bucket).key(key), createBody()));
+            () ->
+                client.putObject(
+                    request ->
+                        request
+                            .bucket(bucket)
+                            .key(key)
+                            .contentMD5(computeDigest())
+                            .overrideConfiguration(createTimeouts(1)),
+                    createBody()));
         return;
       }
       uploadPart();
@@ -137,7 +194,8 @@ final class S3Location implements BackupLocation {
                           .bucket(bucket)
                           .key(key)
                           .uploadId(uploadId)
-                          .multipartUpload(upload -> upload.parts(parts))));
+                          .multipartUpload(upload -> upload.parts(parts))
+                          .overrideConfiguration(createTimeouts(COMPLETION_TIMEOUT_FACTOR))));
       uploadId = null;
     }
 
@@ -149,7 +207,13 @@ final class S3Location implements BackupLocation {
         callServer(
             () ->
                 client.abortMultipartUpload(
-                    request -> request.bucket(bucket).key(key).uploadId(abortedId)));
+                    request ->
+                        request
+                            .bucket(bucket)
+                            .key(key)
+                            .uploadId(abortedId)
+                            .overrideConfiguration(
+                                timeouts -> timeouts.apiCallTimeout(DELETION_TIMEOUT))));
       }
     }
 
@@ -157,7 +221,13 @@ final class S3Location implements BackupLocation {
       if (uploadId == null) {
         uploadId =
             callServer(
-                    () -> client.createMultipartUpload(request -> request.bucket(bucket).key(key)))
+                    () ->
+                        client.createMultipartUpload(
+                            request ->
+                                request
+                                    .bucket(bucket)
+                                    .key(key)
+                                    .overrideConfiguration(createTimeouts(1))))
                 .uploadId();
       }
       int partNumber = parts.size() + 1;
@@ -170,11 +240,24 @@ final class S3Location implements BackupLocation {
                                   .bucket(bucket)
                                   .key(key)
                                   .uploadId(uploadId)
-                                  .partNumber(partNumber),
+                                  .partNumber(partNumber)
+                                  .contentMD5(computeDigest())
+                                  .overrideConfiguration(
+                                      createTimeouts(
+                                          Math.max(1, bufferedBytes / FIRST_PART_BYTES))),
                           createBody()))
               .eTag();
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
       bufferedBytes = 0;
+    }
+
+    /** The server checks it, and a bucket with Object Lock requires it. */
+    private String computeDigest() {
+      try {
+        return Md5Utils.md5AsBase64(new ByteArrayInputStream(buffer, 0, bufferedBytes));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     private RequestBody createBody() {

@@ -7,6 +7,7 @@ import dev.tiller.backup.LocationOpener;
 import dev.tiller.protocol.wire.BackupStorage;
 import dev.tiller.protocol.wire.S3Credentials;
 import java.net.URI;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -14,11 +15,15 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
@@ -32,6 +37,19 @@ public final class S3LocationOpener implements LocationOpener {
   private static final Pattern ENDPOINT =
       Pattern.compile("https?://([\\w.-]+|\\[[0-9a-fA-F:]+])(:\\d{1,5})?(/[\\w./-]*)?");
 
+  private static final int MAX_ATTEMPTS = 8;
+
+  private final Duration attemptTimeout;
+
+  public S3LocationOpener() {
+    this(Duration.ofSeconds(50));
+  }
+
+  /** {@code attemptTimeout} applies to a request with up to 8 MiB. */
+  S3LocationOpener(Duration attemptTimeout) {
+    this.attemptTimeout = attemptTimeout;
+  }
+
   @Override
   public BackupLocation openLocation(BackupStorage storage) {
     Matcher url = URL.matcher(storage.getUrl());
@@ -40,25 +58,48 @@ public final class S3LocationOpener implements LocationOpener {
         ENDPOINT.matcher(storage.getS3Endpoint()).matches(),
         "the S3 endpoint must have the form https://HOST or http://HOST:PORT");
     checkArgument(storage.getS3Region().matches("[\\w-]+"), "the S3 region is empty or invalid");
+    AwsCredentials credentials = toCredentials(storage.getS3Credentials());
+    // Unlike HttpURLConnection, this client can abort a TLS connection whose write is blocked.
+    CancellableHttpClient httpClient =
+        new CancellableHttpClient(
+            Apache5HttpClient.builder()
+                .proxyConfiguration(
+                    ProxyConfiguration.builder().useEnvironmentVariableValues(false).build())
+                .expectContinueEnabled(false)
+                .useIdleConnectionReaper(false)
+                .build());
     S3Client client =
         S3Client.builder()
             .endpointOverride(URI.create(storage.getS3Endpoint()))
             .region(Region.of(storage.getS3Region()))
-            .credentialsProvider(
-                StaticCredentialsProvider.create(toCredentials(storage.getS3Credentials())))
+            .credentialsProvider(StaticCredentialsProvider.create(credentials))
             .defaultsMode(DefaultsMode.LEGACY)
             .overrideConfiguration(
-                configuration -> configuration.defaultProfileFile(ProfileFile.aggregator().build()))
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+                configuration ->
+                    configuration
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        .retryStrategy(createRetryStrategy())
+                        .addExecutionInterceptor(new ResponseCheck()))
+            .httpClient(httpClient)
             .forcePathStyle(true)
-            // The files have checksums of their own, and not every server supports the SDK's.
+            // Uploads have a Content-MD5, since not every server supports the SDK's checksums.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .build();
     String prefix = url.group(2) == null || url.group(2).isEmpty() ? "" : url.group(2) + "/";
-    return new S3Location(client, url.group(1), prefix);
+    return new S3Location(client, httpClient, url.group(1), prefix, attemptTimeout);
+  }
+
+  /** Retries for 8 to 16 s. */
+  private static RetryStrategy createRetryStrategy() {
+    BackoffStrategy backoff =
+        BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(200), Duration.ofSeconds(5));
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(MAX_ATTEMPTS)
+        .backoffStrategy(backoff)
+        .throttlingBackoffStrategy(backoff)
+        .circuitBreakerEnabled(false)
+        .build();
   }
 
   private static AwsCredentials toCredentials(S3Credentials credentials) {

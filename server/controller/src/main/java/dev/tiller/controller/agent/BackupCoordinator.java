@@ -75,7 +75,7 @@ final class BackupCoordinator {
   /** Answers when the backup ends, or with its progress after a second. */
   void awaitBackup(Call call, String backupId) {
     Operation operation = current;
-    if (operation == null || !operation.status.getBackupId().equals(backupId)) {
+    if (operation == null || !operation.hasId(backupId)) {
       throw new RefusalException(
           FailureCode.CONFLICT,
           "the broker that coordinated the backup has restarted or begun a later one");
@@ -89,6 +89,9 @@ final class BackupCoordinator {
 
     /** Null once it has ended, which drops its credentials. */
     @Nullable BackupJob job;
+
+    /** The caller polls with this ID until it learns of one that the location has required. */
+    private final String initialId;
 
     BackupStatus status;
     private @Nullable Failure failure;
@@ -104,6 +107,7 @@ final class BackupCoordinator {
               this);
       job = started;
       status = started.getStatus();
+      initialId = status.getBackupId();
       LOGGER.info("Starting backup {}", status.getBackupId());
       started.start();
       context.getLoop().schedule(CALLER_TIMEOUT_MS, this::checkCaller);
@@ -119,6 +123,7 @@ final class BackupCoordinator {
 
     @Override
     public void onFailed(Failure cause) {
+      status = getStatus();
       LOGGER.warn("Backup {} failed: {}", status.getBackupId(), cause.getDetail());
       failure =
           cause.toBuilder()
@@ -149,10 +154,18 @@ final class BackupCoordinator {
       if (failure != null) {
         call.fail(failure);
       } else {
-        BackupStatus answer = job == null ? status : job.getStatus();
         call.respond(
-            Response.newBuilder().setAgent(AgentResponse.newBuilder().setBackupStatus(answer)));
+            Response.newBuilder()
+                .setAgent(AgentResponse.newBuilder().setBackupStatus(getStatus())));
       }
+    }
+
+    boolean hasId(String backupId) {
+      return backupId.equals(initialId) || backupId.equals(getStatus().getBackupId());
+    }
+
+    private BackupStatus getStatus() {
+      return job == null ? status : job.getStatus();
     }
 
     private void finish() {

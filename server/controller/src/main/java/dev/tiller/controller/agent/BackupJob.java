@@ -1,7 +1,6 @@
 package dev.tiller.controller.agent;
 
 import dev.tiller.backup.BackupIds;
-import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.format.BackupManifest;
 import dev.tiller.backup.format.ShardBackup;
@@ -55,10 +54,11 @@ final class BackupJob {
   private final EventLoop loop;
   private final Listener listener;
   private final long createdAtMs;
-  private final long cutDeadlineMs;
+  private final int idSuffix;
   private final UploadPlan plan;
   private final UploadCut.Builder request;
   private final List<BrokerPoller> pollers = new ArrayList<>();
+  private long cutDeadlineMs;
   private long lastHealthyMs;
   private long uploadStartMs;
   private boolean isUploading = true;
@@ -68,18 +68,28 @@ final class BackupJob {
     this.listener = listener;
     loop = context.getLoop();
     createdAtMs = loop.getWallClockMs();
-    cutDeadlineMs = loop.getMonotonicMs() + CUT_TIMEOUT_MS;
+    idSuffix = context.environment().random().nextInt();
     plan = new UploadPlan(context.metadata().getCluster().getReplicaCount());
     request =
         UploadCut.newBuilder()
-            .setBackupId(BackupIds.createId(createdAtMs, context.environment().random().nextInt()))
+            .setBackupId(BackupIds.createId(createdAtMs, idSuffix))
             .setStorage(storage)
             .setMaxBytesPerS(maxBytesPerS);
   }
 
-  /** Lists the location first, so that an unusable one supersedes no other backup. */
+  /**
+   * Lists the location first, so that an unusable one supersedes no other backup. The ID changes if
+   * the location has a higher one.
+   */
   void start() {
-    useLocation(BackupLocation::listDirectories, unused -> requestCut(), this::failUploads);
+    useLocation(
+        location -> BackupIds.createNextId(location, createdAtMs, idSuffix),
+        backupId -> {
+          request.setBackupId(backupId);
+          cutDeadlineMs = loop.getMonotonicMs() + CUT_TIMEOUT_MS;
+          requestCut();
+        },
+        this::failUploads);
   }
 
   BackupStatus getStatus() {

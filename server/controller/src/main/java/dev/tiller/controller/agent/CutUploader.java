@@ -32,6 +32,9 @@ final class CutUploader {
     boolean isStarted;
     boolean isCancelled;
 
+    /** Whether it counts towards {@link #MAX_RUNNING_COUNT}. */
+    boolean isRunning;
+
     Upload(ShardUpload copier, long maxBytesPerS) {
       this.copier = copier;
       this.maxBytesPerS = maxBytesPerS;
@@ -114,14 +117,36 @@ final class CutUploader {
   }
 
   private void retainUploads(Set<Integer> shardIds) {
-    uploads.forEach((shardId, upload) -> upload.isCancelled = !shardIds.contains(shardId));
+    uploads.forEach(
+        (shardId, upload) -> {
+          if (!shardIds.contains(shardId)) {
+            cancelUpload(upload);
+          }
+        });
     uploads.keySet().retainAll(shardIds);
+  }
+
+  /** The next upload need not wait for its thread, which a hung directory may never return. */
+  private void cancelUpload(Upload upload) {
+    upload.isCancelled = true;
+    if (upload.isRunning) {
+      backups.executor().execute(upload.copier::cancelRequests);
+      releaseSlot(upload);
+    }
+  }
+
+  private void releaseSlot(Upload upload) {
+    if (upload.isRunning) {
+      upload.isRunning = false;
+      runningCount--;
+    }
   }
 
   private void startUploads() {
     for (Upload upload : uploads.values()) {
       if (!upload.isStarted && runningCount < MAX_RUNNING_COUNT) {
         upload.isStarted = true;
+        upload.isRunning = true;
         runningCount++;
         environment.loop().execute(() -> copyPage(upload));
       }
@@ -160,7 +185,7 @@ final class CutUploader {
 
   private void finishUpload(Upload upload) {
     backups.executor().execute(upload.copier::close);
-    runningCount--;
+    releaseSlot(upload);
     startUploads();
   }
 }

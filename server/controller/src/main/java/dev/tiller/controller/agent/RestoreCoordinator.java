@@ -9,6 +9,7 @@ import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.backup.BackupCatalog;
 import dev.tiller.controller.backup.BackupEnvironment;
 import dev.tiller.controller.backup.BackupFailures;
+import dev.tiller.controller.backup.BackupSelection;
 import dev.tiller.controller.backup.RestoredMetadata;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BootstrapPromise;
@@ -162,7 +163,7 @@ final class RestoreCoordinator {
             backups.submitTask(
                 request.getStorage(),
                 location -> {
-                  BackupReader backup = BackupReader.openBackup(location, backupId);
+                  BackupReader backup = BackupSelection.openBackup(location, backupId);
                   return new Backup(backup.getManifest(), BackupCatalog.readCatalog(backup));
                 }),
             backup -> {

@@ -24,7 +24,7 @@ public final class ShardUpload {
   private final ShardCut cut;
   private final RowCursor cursor;
   private final long writerId;
-  private @Nullable BackupLocation location;
+  private volatile @Nullable BackupLocation location;
   private @Nullable ShardWriter writer;
 
   /** Prepares the upload, without blocking. {@code writerId} is random. */
@@ -55,6 +55,14 @@ public final class ShardUpload {
       progress.setResult(output.commit());
     }
     return progress.setWrittenBytes(output.getWrittenBytes()).build();
+  }
+
+  /** Makes a blocked {@link #copyPage} fail. It may run at the same time as the other methods. */
+  public void cancelRequests() {
+    BackupLocation openLocation = location;
+    if (openLocation != null) {
+      openLocation.cancelRequests();
+    }
   }
 
   /** Discards an unfinished file. */

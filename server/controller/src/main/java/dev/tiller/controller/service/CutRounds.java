@@ -53,9 +53,9 @@ final class CutRounds {
     store.runWhenDurable(() -> startRound(call, cutNumber));
   }
 
-  /** Stores the time of a complete backup, unless a later one is known. */
+  /** Stores the time of the last complete backup. A higher stored one came from a wrong clock. */
   void recordBackup(long createdAtMs) {
-    if (createdAtMs > metadata.getCluster().getLastBackupCreatedAtMs()) {
+    if (createdAtMs != metadata.getCluster().getLastBackupCreatedAtMs()) {
       store.putCluster(metadata.getCluster().toBuilder().setLastBackupCreatedAtMs(createdAtMs));
     }
   }

@@ -1,0 +1,26 @@
+# A restore succeeded with an older backup
+
+**Found by** model testers, in two ways.
+
+## A truncated listing
+
+The connection of a later page closed after its headers. The SDK returned the empty body as a page without a continuation token, and the newest IDs sort last.
+S3's documentation warns that status 200 may come with invalid XML. `ResponseCheck` now fails an attempt whose response lacks a field that S3 always returns, and the SDK repeats it.
+
+**Test.** `S3FaultTest.incompletePageOfAListingIsRequestedAgain`.
+
+## A fast clock
+
+An ID was the wall clock's time, so one backup under a fast clock sorted above all later ones. The controller also kept the highest time, so `tiller_backup_age_seconds` stayed at 0.
+
+**Fix.** A backup or recovery takes an ID above all in its location, and its manifest keeps the clock's time. The controller keeps the time of the last backup, and a time in the future counts by its distance.
+The IDs of release 0.4 may be out of order already. If the highest ID has a data format below 5, `BackupSelection` compares its cut number with those of the next 32, and refuses to choose if one is later.
+
+| Option | Assessment |
+|---|---|
+| Sort by cut number | Every attempt of a restore would read every catalog, also archived ones, and the numbers of two clusters are unrelated. |
+| The ID exceeds the controller's last backup time | It misses a recovery, and a cluster that was restored from an earlier backup. |
+
+**Cost.** After a fast clock, IDs are ahead of their time until the clock has caught up. A restore of an earlier release's backup without `--backup-id` reads up to 32 more catalogs.
+
+**Tests.** `BackupOrderScenarioTest`.

@@ -1,0 +1,70 @@
+package dev.tiller.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Which backup is the newest, if the clocks were set back between two. */
+class BackupOrderScenarioTest {
+  private static final long CLOCK_ERROR_MS = 3_600_000;
+  private static final long CLOCK_ERROR_DURATION_MS = 1_000_000;
+
+  static Stream<Pipeline> createClustersBeforeUpgrade() {
+    return Pipeline.createConfiguredPipelines(Map.of("control.initial-feature-level", "4"));
+  }
+
+  @ScenarioTest
+  void restoreLoadsTheLastBackupAndTheAgeIsItsOwn(Pipeline source) {
+    createBackup(source);
+    setClocksBack(source);
+    String lastId = createBackup(source);
+    source.runForMs(20_000);
+
+    assertThat(listAges(source)).allMatch(age -> age > 20 && age < 60);
+    Pipeline copy = source.startEmptyCopy(3);
+    assertThat(copy.awaitResult(copy.getCluster().restoreBackup("")).backupId()).isEqualTo(lastId);
+  }
+
+  @ParameterizedTest
+  @MethodSource("createClustersBeforeUpgrade")
+  void restoreRefusesToChooseBetweenIdsOfThePreviousReleaseThatAreOutOfOrder(Pipeline source) {
+    createBackup(source);
+    Map<String, byte[]> files = source.getCluster().getBackups().getFiles();
+    // That release does not consider the IDs in the location.
+    Map<String, byte[]> firstFiles = new TreeMap<>(files);
+    files.clear();
+    setClocksBack(source);
+    String lastId = createBackup(source);
+    files.putAll(firstFiles);
+
+    Pipeline copy = source.startEmptyCopy(3);
+
+    assertThatThrownBy(() -> copy.awaitResult(copy.getCluster().restoreBackup("")))
+        .hasMessageContaining(lastId + " was made after it");
+    assertThat(copy.awaitResult(copy.getCluster().restoreBackup(lastId)).backupId())
+        .isEqualTo(lastId);
+  }
+
+  private static String createBackup(Pipeline pipeline) {
+    return pipeline.awaitResult(pipeline.getCluster().createBackup()).backupId();
+  }
+
+  private static void setClocksBack(Pipeline pipeline) {
+    pipeline
+        .listBrokers()
+        .forEach(
+            broker -> broker.getProcess().shiftClocks(-CLOCK_ERROR_MS, CLOCK_ERROR_DURATION_MS));
+  }
+
+  private static List<Double> listAges(Pipeline pipeline) {
+    return pipeline.listBrokers().stream()
+        .map(broker -> broker.findBroker().getControlAgent().getBackupAgeSeconds())
+        .toList();
+  }
+}
