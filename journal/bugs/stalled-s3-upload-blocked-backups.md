@@ -13,6 +13,6 @@ Three seconds of status 500 failed a backup as well.
 
 The shutdown still waits for the backup threads, since they use the store's snapshots.
 
-**Cost.** The archive has four more libraries. An endpoint that refuses connections is reported only after the retries.
+**Cost.** The archive has three more libraries. An endpoint that refuses connections is reported only after the retries.
 
 **Tests.** `S3FaultTest`: `stalledUploadEnds`, `cancelledUploadEndsAndIsDeleted` and `uploadOutlastsErrorsAndASuccessWithoutAnEntityTag`.

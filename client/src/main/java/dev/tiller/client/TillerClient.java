@@ -90,8 +90,8 @@ public interface TillerClient extends GracefulCloseable {
    *
    * @param previousEpoch any earlier {@link NamedProducer#getEpoch} of the name, or 0 on first use
    * @throws TillerException if the name could not be opened. {@link ErrorCode#SESSION_EXPIRED}
-   *     means that it was deleted since {@code previousEpoch}; see {@link
-   *     LowLevelClient#resetProducer}.
+   *     means that it was deleted since {@code previousEpoch}, or the cluster was restored. Its
+   *     message says how to continue.
    * @throws IllegalStateException if called on the client's callback thread
    */
   NamedProducer openProducer(String name, long previousEpoch);

@@ -41,15 +41,10 @@ final class NameLifecycle {
     long previousEpoch = open.getPreviousEpoch();
     if (previousEpoch != 0
         && (row == null || previousEpoch < getFirstEpoch(row) || previousEpoch > row.getEpoch())) {
-      String cause =
-          row != null && previousEpoch < row.getEpoch() && isFirstEpochEstimated(row)
-              ? "the name was deleted since, or release 0.1.0 did not record that it was not"
-              : "the name was deleted or reset since, or the cluster was restored";
       return Failures.create(
           FailureCode.SESSION_EXPIRED,
-          ("producer \"%s\" has no record of previous_epoch %d: %s."
-                  + " Find the first sequence that was not stored, and reset the producer to it")
-              .formatted(name, previousEpoch, cause));
+          "producer \"%s\" has no record of previous_epoch %d: %s"
+              .formatted(name, previousEpoch, describeLostEpoch(previousEpoch, row)));
     }
     if (row == null) {
       return shardRow.getNamedProducerCount() < maxNameCount
@@ -63,10 +58,34 @@ final class NameLifecycle {
     if (changesSequence(open, row) && row.getLastSequence() > row.getSkippedSequenceCount()) {
       return Failures.create(
           FailureCode.CONFLICT,
-          "next_sequence is %d but producer \"%s\" has stored sequences up to %d; delete it first"
-              .formatted(open.getResetSequence(), name, row.getLastSequence()));
+          "next_sequence is %d but producer \"%s\" has stored sequences up to %d. %s"
+              .formatted(
+                  open.getResetSequence(),
+                  name,
+                  row.getLastSequence(),
+                  open.getResetSequence() > row.getLastSequence()
+                      ? "To skip the sequences in between, delete it first"
+                      : describeResumption(row)));
     }
     return null;
+  }
+
+  private static String describeLostEpoch(long epoch, @Nullable SessionRow row) {
+    if (row != null
+        && row.getFirstEpochBeforeRestore() != 0
+        && epoch >= row.getFirstEpochBeforeRestore()) {
+      return "the cluster was restored or recovered since. " + describeResumption(row);
+    }
+    String cause =
+        row != null && epoch < row.getEpoch() && isFirstEpochEstimated(row)
+            ? "the name was deleted since, or release 0.1.0 did not record that it was not"
+            : "the name was deleted or reset since, or a restore or recovery lacks it";
+    return cause
+        + ". Find the first sequence that this cluster has not stored, and reset the producer to it";
+  }
+
+  private static String describeResumption(SessionRow row) {
+    return "Open it without an epoch, and resend from sequence " + (row.getLastSequence() + 1);
   }
 
   /** Returns the row with the new epoch of an {@code open} that {@link #checkOpen} has accepted. */

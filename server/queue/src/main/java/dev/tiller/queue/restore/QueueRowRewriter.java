@@ -68,6 +68,8 @@ public final class QueueRowRewriter implements RowRewriter {
         .setFirstTokenOfCluster(firstToken)
         .setNextNumber(parameters.raiseCounter(row.getNextNumber()))
         .setMaxDeletedEpoch(parameters.raiseCounter(row.getMaxDeletedEpoch()))
+        // The anonymous sessions are deleted, and each may have been used until now.
+        .setTrimmedSessionUsedAtMs(row.getTickClockMs())
         .setSecretHigh(parameters.secretHigh())
         .setSecretLow(parameters.secretLow())
         .clearMinCatalogVersion()
@@ -97,6 +99,10 @@ public final class QueueRowRewriter implements RowRewriter {
           EpochEnd.newBuilder()
               .setEpoch(stored.getEpoch())
               .setLastSequence(stored.getLastSequence()));
+    }
+    if (stored.getFirstEpochBeforeRestore() == 0) {
+      row.setFirstEpochBeforeRestore(
+          stored.getFirstEpoch() == 0 ? stored.getEpoch() : stored.getFirstEpoch());
     }
     return row.setEpoch(epoch)
         .setFirstEpoch(epoch)
