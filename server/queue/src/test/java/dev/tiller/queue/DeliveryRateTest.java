@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
+import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -139,6 +140,50 @@ class DeliveryRateTest {
     cluster.loop.advanceMs(1000);
 
     assertThat(worker.drainMessages()).hasSize(99);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservationsOfAHighLimitNeitherStallNorExceedALoweredOne(boolean restoresLimit) {
+    setRate(5000);
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1));
+    cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 31));
+    cluster.sendToKeys(DISPATCH, "k", 9000, 0);
+    TestWorker worker = subscribeWorker(1);
+    TestShard firstShard = cluster.getShard(DISPATCH);
+    List<Call> reservations = new ArrayList<>();
+    firstShard.transferInterceptor = reservations::add;
+    countDeliveries(worker, 1);
+
+    setRate(2);
+    firstShard.transferInterceptor = null;
+    reservations.forEach(firstShard.service::onCall);
+    countDeliveries(worker, 1);
+
+    if (restoresLimit) {
+      setRate(5000);
+      assertThat(countDeliveries(worker, 1).get(0)).isBetween(3000, 5503);
+    } else {
+      assertThat(countDeliveries(worker, 30))
+          .allSatisfy(count -> assertThat(count).isBetween(1, 3));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void raisedLimitEndsTheWaitsOfAllShards(int rate) {
+    setRate(1);
+    for (int index = 1; index < 16; index++) {
+      cluster.splitShard(RouteKeys.ofHash(DISPATCH, index << 28));
+    }
+    cluster.sendToKeys(DISPATCH, "k", 2000, 0);
+    TestWorker worker = subscribeWorker(1);
+    countDeliveries(worker, 2);
+
+    setRate(rate);
+
+    assertThat(countDeliveries(worker, 1).get(0))
+        .isBetween(rate == 0 ? 1990 : 700, rate == 0 ? 2000 : 1116);
   }
 
   private void setRate(int rate) {

@@ -2,7 +2,6 @@ package dev.tiller.queue.delivery;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -39,8 +38,21 @@ final class DeliveryRateLimiter {
   /** Covers the latency of a reservation: a slot may start this early, and be used this late. */
   private static final long TOLERANCE_MS = 20;
 
+  /** A shard that waits for a later slot checks this often whether the limit was raised. */
+  private static final long RATE_POLL_MS = 200;
+
+  /**
+   * Permits that are valid from {@code startMs} on.
+   *
+   * @param rate the limit by which {@code count} was chosen
+   */
+  private record Slot(int queueId, int rate, int count, long startMs) {}
+
   /** One queue's permits in this shard. */
   private static final class Permits {
+    /** The limit to which the other fields belong. */
+    int rate;
+
     int count;
     long expiresAtMs;
 
@@ -115,27 +127,31 @@ final class DeliveryRateLimiter {
   /** Handles another shard's reservation. */
   void onReserveDeliveries(Call call, ReserveDeliveries request) {
     int queueId = request.getQueueId();
-    int rate = getRate(queueId);
     Failure failure = runtime.checkRouteKey(RouteKeys.getQueueStart(queueId));
-    if (failure == null && rate == 0) {
-      failure =
-          Failures.create(
-              FailureCode.STALE_METADATA, "queue " + queueId + " has no known rate limit");
-    }
     if (failure != null) {
       call.fail(failure);
       return;
     }
     // A deposed leader cannot commit, so it hands out no slot beside those of its successor.
     // Slots that were reserved before a slow commit would all start together after it.
-    runtime.store.afterCommit(
-        () -> {
-          long startMs = reserveSlot(getPermits(queueId), request.getCount(), rate);
-          long delayMs = Math.max(0, startMs - runtime.loop.getMonotonicMs());
-          call.respond(
-              Response.newBuilder()
-                  .setTransfer(TransferResponse.newBuilder().setDeliveryDelayMs(delayMs)));
-        });
+    runtime.store.afterCommit(() -> answerReservation(call, queueId, request.getCount()));
+  }
+
+  /** A count that was chosen by a higher limit would take minutes of a low one. */
+  private void answerReservation(Call call, int queueId, int count) {
+    int rate = getRate(queueId);
+    if (rate == 0 || count > Math.max(1, rate * SLOT_MS / 1000)) {
+      call.fail(
+          FailureCode.STALE_METADATA,
+          "count %d does not fit max_deliveries_per_s %d of queue %d"
+              .formatted(count, rate, queueId));
+      return;
+    }
+    long startMs = reserveSlot(getPermits(queueId), count, rate);
+    long delayMs = Math.max(0, startMs - runtime.loop.getMonotonicMs());
+    call.respond(
+        Response.newBuilder()
+            .setTransfer(TransferResponse.newBuilder().setDeliveryDelayMs(delayMs)));
   }
 
   /** Forgets the queues that no longer have a limit. */
@@ -146,7 +162,7 @@ final class DeliveryRateLimiter {
   private void requestSlot(QueueState queue, Permits permits, int rate) {
     long nowMs = runtime.loop.getMonotonicMs();
     if (nowMs < permits.pausedUntilMs) {
-      awaitSlot(permits, 0, permits.pausedUntilMs - nowMs);
+      awaitSlot(permits, new Slot(queue.queueId, rate, 0, permits.pausedUntilMs));
       return;
     }
     long waitingCount = queue.getDepth() - queue.getDelayedDepth() - queue.leaseCount;
@@ -159,7 +175,7 @@ final class DeliveryRateLimiter {
                     rate * permits.slotMs / 1000));
     long startKey = RouteKeys.getQueueStart(queue.queueId);
     if (runtime.range.contains(startKey)) {
-      awaitSlot(permits, count, reserveSlot(permits, count, rate) - nowMs);
+      acceptSlot(permits, new Slot(queue.queueId, rate, count, reserveSlot(permits, count, rate)));
       return;
     }
     runtime.sendTransfer(
@@ -168,10 +184,12 @@ final class DeliveryRateLimiter {
             .setReserveDeliveries(
                 ReserveDeliveries.newBuilder().setQueueId(queue.queueId).setCount(count)),
         response -> {
+          long answerMs = runtime.loop.getMonotonicMs();
           if (response.hasFailure()) {
-            awaitSlot(permits, 0, SLOT_MS);
+            awaitSlot(permits, new Slot(queue.queueId, rate, 0, answerMs + SLOT_MS));
           } else {
-            awaitSlot(permits, count, response.getTransfer().getDeliveryDelayMs());
+            long startMs = answerMs + response.getTransfer().getDeliveryDelayMs();
+            acceptSlot(permits, new Slot(queue.queueId, rate, count, startMs));
           }
         });
   }
@@ -187,25 +205,37 @@ final class DeliveryRateLimiter {
     return TimeUnit.NANOSECONDS.toMillis(startNanos);
   }
 
-  private void awaitSlot(Permits permits, int count, long delayMs) {
-    if (count > 0 && delayMs > MAX_RESERVED_MS) {
+  private void acceptSlot(Permits permits, Slot slot) {
+    long nowMs = runtime.loop.getMonotonicMs();
+    long delayMs = slot.startMs() - nowMs;
+    if (delayMs > MAX_RESERVED_MS) {
       permits.slotMs = Math.max(MIN_SLOT_MS, permits.slotMs / 2);
-    } else if (count > 0 && delayMs < TOLERANCE_MS) {
+    } else if (delayMs < TOLERANCE_MS) {
       permits.slotMs = Math.min(SLOT_MS, permits.slotMs * 2);
     }
-    // After a stall, the timers of all shards fire together, and their permits must have lapsed.
-    long expiresAtMs =
-        runtime.loop.getMonotonicMs() + Math.max(0, delayMs) + SLOT_MS + TOLERANCE_MS;
-    if (delayMs > 0) {
-      runtime.scheduleTask(delayMs, () -> startSlot(permits, count, expiresAtMs));
+    awaitSlot(
+        permits, delayMs >= 0 ? slot : new Slot(slot.queueId(), slot.rate(), slot.count(), nowMs));
+  }
+
+  private void awaitSlot(Permits permits, Slot slot) {
+    long delayMs = slot.startMs() - runtime.loop.getMonotonicMs();
+    int rate = getRate(slot.queueId());
+    applyRate(permits, rate);
+    if (delayMs <= 0) {
+      startSlot(permits, rate < slot.rate() ? Math.min(1, slot.count()) : slot.count(), slot);
+    } else if (delayMs > MAX_RESERVED_MS && (rate == 0 || rate > slot.rate())) {
+      // The shard with the start of the queue forgets such slots.
+      startSlot(permits, 0, slot);
     } else {
-      startSlot(permits, count, expiresAtMs);
+      runtime.scheduleTask(Math.min(delayMs, RATE_POLL_MS), () -> awaitSlot(permits, slot));
     }
   }
 
-  private void startSlot(Permits permits, int count, long expiresAtMs) {
+  private void startSlot(Permits permits, int count, Slot slot) {
     permits.count += count;
-    permits.expiresAtMs = expiresAtMs;
+    // After a stall, the timers of all shards fire together, and their permits must have lapsed.
+    permits.expiresAtMs =
+        Math.min(slot.startMs(), runtime.loop.getMonotonicMs()) + SLOT_MS + TOLERANCE_MS;
     QueueSubscribers subscribers = requireNonNull(permits.waitingSubscribers);
     permits.waitingSubscribers = null;
     activator.accept(subscribers);
@@ -214,10 +244,25 @@ final class DeliveryRateLimiter {
   /** One permit never lapses, because a receive without a wait time may end before its slot. */
   private Permits getPermits(int queueId) {
     Permits permits = permitsByQueue.computeIfAbsent(queueId, unused -> new Permits());
+    applyRate(permits, getRate(queueId));
     if (permits.count > 1 && runtime.loop.getMonotonicMs() >= permits.expiresAtMs) {
       permits.count = 1;
     }
     return permits;
+  }
+
+  /** A lower limit ends the permits of the previous one, and a higher limit or none its waits. */
+  private void applyRate(Permits permits, int rate) {
+    if (rate != 0 && rate < permits.rate) {
+      permits.count = Math.min(1, permits.count);
+    } else if (rate != permits.rate) {
+      permits.pausedUntilMs = Long.MIN_VALUE;
+      permits.reservedUntilNanos =
+          Math.min(
+              permits.reservedUntilNanos,
+              runtime.loop.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(MAX_RESERVED_MS));
+    }
+    permits.rate = rate;
   }
 
   private int getRate(int queueId) {
