@@ -1,6 +1,5 @@
 package dev.tiller.broker.server;
 
-import dev.tiller.backup.BackupLocations;
 import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
@@ -42,6 +41,7 @@ public final class BrokerServer implements AutoCloseable {
 
   private final Consumer<Throwable> haltAction;
   private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private final OpenLocations backupLocations = new OpenLocations();
   private final ThreadPools pools = new ThreadPools(this::onFatalError);
   private final DataDirectory directory;
   private final NettyTransport transport;
@@ -83,7 +83,7 @@ public final class BrokerServer implements AutoCloseable {
             pools.createPool("backup", BackupEnvironment.CONCURRENT_TASK_COUNT + 1),
             pools.createPool("planner", 1),
             new DiskStorage(directory, settings, pools, registry, this::onFatalError),
-            BackupLocations::openLocation,
+            backupLocations,
             new SecureRandom(),
             registry,
             this::onFatalError,
@@ -161,6 +161,7 @@ public final class BrokerServer implements AutoCloseable {
   private void stopThreads() {
     controlTransport.close();
     transport.close();
+    backupLocations.cancelRequests();
     pools.stopPools();
   }
 

@@ -190,7 +190,8 @@ public final class ControlAgent implements AutoCloseable {
   /** Returns the age of the newest complete backup according to the cache, or -1 without one. */
   public double getBackupAgeSeconds() {
     long createdAtMs = metadata.getCluster().getLastBackupCreatedAtMs();
-    return createdAtMs == 0 ? -1 : Math.max(0, loop.getWallClockMs() - createdAtMs) / 1000.0;
+    // A time in the future comes from a wrong clock, and must not silence the alert until then.
+    return createdAtMs == 0 ? -1 : Math.abs(loop.getWallClockMs() - createdAtMs) / 1000.0;
   }
 
   /** Returns a live view of the queue catalog. */

@@ -31,6 +31,15 @@ class BackupOrderScenarioTest {
     assertThat(copy.awaitResult(copy.getCluster().restoreBackup("")).backupId()).isEqualTo(lastId);
   }
 
+  @ScenarioTest
+  void backupInTheFutureDoesNotCountAsNew(Pipeline source) {
+    createBackup(source);
+    setClocksBack(source);
+    source.runForMs(5000);
+
+    assertThat(listAges(source)).allMatch(age -> age > 3500);
+  }
+
   @ParameterizedTest
   @MethodSource("createClustersBeforeUpgrade")
   void restoreRefusesToChooseBetweenIdsOfThePreviousReleaseThatAreOutOfOrder(Pipeline source) {
