@@ -16,6 +16,6 @@ An anonymous producer reopens, since a new session has no relation to the old on
 **Checking the process ID when a request starts was not enough.** Under gevent, a greenlet that is inside a request continues in the child. With eight greenlets
 reading and four forks, seven reads in children and three in the parent returned another key's state, and eight of the parent's reads waited 12 s for a response
 that a child had taken. A fork hook now replaces the descriptors of those requests in the child, and the ID is checked again once a connection is acquired.
-A fork from C that runs no hook, during a greenlet's request, is not covered.
+[A later fix](python-child-reports-unsent-sends.md) covers a fork from C, which runs no hook.
 
 **Tests.** `client/python/tests/test_fork.py`. The mock broker now keeps connections alive, without which no test reused one.

@@ -12,6 +12,7 @@ from typing import Any
 from unittest import mock
 
 import tiller
+from tiller import _process
 from mock_broker import TIMEOUT_S, MockBroker, wait_until
 
 
@@ -64,6 +65,29 @@ class ForkTest(unittest.TestCase):
     def test_call_that_continues_in_a_child_does_not_read_the_parents_response(self) -> None:
         self.check_fork_during_read("send")
 
+    def test_call_that_continues_after_a_fork_without_hooks_returns_no_response(self) -> None:
+        self.broker.routes["state"] = lambda request: {"state": "value"}
+        send = HTTPConnection.send
+        parent_id = os.getpid()
+        child_statuses: list[int] = []
+
+        def send_and_fork(connection: HTTPConnection, request: bytes) -> None:
+            send(connection, request)
+            _process._active_sockets.clear()  # As in a fork from C, the hook then does nothing.
+            if child_id := os.fork():
+                child_statuses.append(os.waitpid(child_id, 0)[1])
+                send(connection, request)  # The child has read the first response.
+
+        state = None
+        try:
+            with mock.patch.object(HTTPConnection, "send", send_and_fork):
+                state = self.client.read_state("queue", "key")
+        finally:
+            if os.getpid() != parent_id:
+                os._exit(0 if state is None else 1)
+
+        self.assertEqual(child_statuses, [0])
+
     def check_outcome_in_child(self, start_send: Callable[[], Future[Any]]) -> None:
         """Forks in the sending thread after it connects, so that both processes continue a send."""
         connect = HTTPConnection.connect
@@ -92,6 +116,13 @@ class ForkTest(unittest.TestCase):
     def test_pending_send_of_the_parent_has_an_unknown_outcome_in_a_child(self) -> None:
         producer = self.client.open_producer()
         self.check_outcome_in_child(partial(producer.send, "queue", "key", "body"))
+
+    def test_pending_send_of_an_open_session_has_an_unknown_outcome_in_a_child(self) -> None:
+        producer = self.client.open_producer()
+        producer.send("queue", "key", "first").result(TIMEOUT_S)
+        for pool in self.client._resources.transport._pools:
+            pool.close()
+        self.check_outcome_in_child(partial(producer.send, "queue", "key", "second"))
 
     def test_idempotent_send_of_the_parent_has_an_unknown_outcome_in_a_child(self) -> None:
         self.broker.routes["messages"] = lambda _: {"message_id": "1-1", "duplicate": False}

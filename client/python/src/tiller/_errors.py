@@ -49,6 +49,13 @@ class NotSentError(TillerError):
     """The request did not reach the cluster, so no copy of it can take effect."""
 
 
+class InheritedRequestError(TillerError):
+    """A forked child abandons a request of its parent. No retry in the child can succeed."""
+
+    def __init__(self) -> None:
+        super().__init__("OUTCOME_UNKNOWN", "the request belongs to the parent process")
+
+
 class StaleTicketError(TillerError):
     """The refusal of a write that must be repeated with `ticket`."""
 

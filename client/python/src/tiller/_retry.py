@@ -6,7 +6,14 @@ from collections.abc import Callable, Container
 from threading import Event
 from typing import TypeVar
 
-from ._errors import RETRIABLE_CODES, NotSentError, TillerError, get_refusal, mark_unconfirmed
+from ._errors import (
+    RETRIABLE_CODES,
+    InheritedRequestError,
+    NotSentError,
+    TillerError,
+    get_refusal,
+    mark_unconfirmed,
+)
 from ._transport import ATTEMPT_TIMEOUT_S
 
 MIN_BACKOFF_S = 0.02
@@ -51,6 +58,7 @@ def retry_request(
             remaining = deadline - time.monotonic()
             if (
                 not is_retriable
+                or isinstance(error, InheritedRequestError)
                 or remaining <= 0
                 or cancelled.wait(min(remaining, random.uniform(backoff / 2, backoff)))
             ):

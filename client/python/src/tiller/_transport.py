@@ -19,6 +19,7 @@ from ._errors import (
     RETRIABLE_CODES,
     ErrorCode,
     IdleSessionError,
+    InheritedRequestError,
     NotSentError,
     StaleTicketError,
     TillerError,
@@ -259,8 +260,7 @@ class Transport:
 
     def _check_process(self) -> None:
         if self.is_inherited():
-            refusal = TillerError("CONFLICT", "the request belongs to the parent process")
-            raise mark_unconfirmed(refusal, "the parent process may complete the request")
+            raise InheritedRequestError()
 
     def _fail_over(self, index: int, error: TillerError) -> None:
         """Selects the successor of broker `index` if another broker may avoid `error`."""
@@ -290,6 +290,8 @@ class Transport:
             connection.close()
             detail = f"no response from {pool.url}: {error!r}"
             raise TillerError("OUTCOME_UNKNOWN", detail) from error
+        # A fork from C runs no hook, so a child can have read a response to its parent.
+        self._check_process()
         if self._closed or response.will_close:
             connection.close()
         else:
