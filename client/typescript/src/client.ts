@@ -3,9 +3,16 @@ import { isGeneratorFunction } from "node:util/types";
 import { BackupRenewer } from "./backup-renewer.js";
 import { Closeable } from "./closeable.js";
 import { MAX_TIMEOUT_MS } from "./condition.js";
-import { checkOptionNames, checkRange, StaleTicketError, TillerError } from "./errors.js";
+import {
+  checkOptionNames,
+  checkRange,
+  StaleTicketError,
+  TillerError,
+  toTillerError,
+} from "./errors.js";
 import {
   addIdempotency,
+  getIdempotentOutcome,
   type IdempotentReceipt,
   type IdempotentSendOptions,
 } from "./idempotent.js";
@@ -117,7 +124,9 @@ export class Client extends Closeable {
 
   /**
    * Saves a message, unless the queue has saved one with the same `key` and `idempotencyKey` within
-   * its window. Rejects with CONFLICT if that message had other content.
+   * its window. Rejects with CONFLICT if that message had other content. A refusal whose cause can
+   * end, such as QUEUE_NOT_FOUND, is the detail of an OUTCOME_UNKNOWN, since a proxy's copy may be
+   * stored.
    */
   async sendIdempotent(
     queue: Destination,
@@ -144,7 +153,9 @@ export class Client extends Closeable {
           timeoutMs,
         ),
       { deadline: performance.now() + sendTimeoutMs, signal: this.aborter.signal },
-    );
+    ).catch((error: unknown) => {
+      throw getIdempotentOutcome(toTillerError(error));
+    });
     return { messageId: reply.message_id, duplicate: reply.duplicate };
   }
 
@@ -287,8 +298,8 @@ export class Client extends Closeable {
     const content = body ? JSON.stringify(body) : "";
     let ticket = "";
     return this.retryAttempt(async () => {
-      // The first request may only fetch the ticket.
-      for (let requestCount = 0; requestCount < 2; requestCount++) {
+      // A request without a ticket only fetches one.
+      for (let remainingCount = ticket ? 1 : 2; remainingCount > 0; remainingCount--) {
         try {
           const query = new URLSearchParams({ ...guards, ticket }).toString();
           return await this.transport.sendRequest<T>(method, `${path}?${query}`, content);
@@ -299,7 +310,8 @@ export class Client extends Closeable {
           ticket = error.ticket;
         }
       }
-      throw new TillerError("UNAVAILABLE", "concurrent writes invalidated the request's ticket");
+      const detail = "another write, or a copy of this one, invalidated the request's ticket";
+      throw new TillerError("OUTCOME_UNKNOWN", detail);
     }, true);
   }
 

@@ -1,4 +1,10 @@
-import { checkRange } from "./errors.js";
+import {
+  checkRange,
+  hasCode,
+  NotSentError,
+  type TillerError,
+  UnconfirmedRefusalError,
+} from "./errors.js";
 import { checkText, type SendOptions } from "./messages.js";
 
 export interface IdempotentSendOptions extends SendOptions {
@@ -27,4 +33,22 @@ export function addIdempotency(message: string, key: string, createdAtMs = Date.
   checkText("idempotencyKey", key);
   const time = checkRange("createdAtMs", createdAtMs, 1, Number.MAX_SAFE_INTEGER);
   return `{"idempotency_key":${JSON.stringify(key)},"created_at_ms":${time},${message.slice(1)}`;
+}
+
+/** Returns the error that is true of all copies of a send, which has no session to fence. */
+export function getIdempotentOutcome(error: TillerError): TillerError {
+  // Every copy gets these: they follow from its content, its token or a stored message.
+  const isFinal = hasCode(
+    error,
+    "CONFLICT",
+    "IDEMPOTENCY_KEY_EXPIRED",
+    "INVALID_REQUEST",
+    "PERMISSION_DENIED",
+  );
+  return isFinal || error instanceof NotSentError || error.code === "OUTCOME_UNKNOWN"
+    ? error
+    : new UnconfirmedRefusalError(
+        error,
+        "a proxy's copy may be stored, and repeating the send is safe",
+      );
 }

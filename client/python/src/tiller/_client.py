@@ -16,7 +16,7 @@ from urllib.parse import urlencode
 from ._backup_renewer import BackupRenewer
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
-from ._idempotent import IdempotentReceipt, add_idempotency
+from ._idempotent import IdempotentReceipt, add_idempotency, get_idempotent_outcome
 from ._limits import check_limits
 from ._messages import (
     Destination,
@@ -134,7 +134,8 @@ class Client(Closeable):
     ) -> IdempotentReceipt:
         """Saves a message, unless the queue has saved one with the same two keys within its window.
 
-        Raises CONFLICT if that message had other content.
+        Raises CONFLICT if that message had other content. A refusal whose cause can end, such as
+        QUEUE_NOT_FOUND, is the detail of an OUTCOME_UNKNOWN, since a proxy's copy may be stored.
 
         Args:
             created_at: A time that is equal in all repeats, as from `time.time`; by default now.
@@ -154,7 +155,10 @@ class Client(Closeable):
             add_idempotency(message, idempotency_key, created_at),
         )
         deadline = time.monotonic() + self._settings.send_timeout
-        reply = retry_request(attempt, deadline, self._resources.closed)
+        try:
+            reply = retry_request(attempt, deadline, self._resources.closed)
+        except TillerError as error:
+            raise get_idempotent_outcome(error) from None
         return IdempotentReceipt(reply["message_id"], reply["duplicate"])
 
     def start_worker(
@@ -311,13 +315,14 @@ class Client(Closeable):
 
         def attempt_write(timeout: float) -> JsonObject:
             nonlocal ticket
-            for _ in range(2):  # The first request may only fetch the ticket.
+            for _ in range(1 if ticket else 2):  # A request without a ticket only fetches one.
                 try:
                     uri = f"{path}?{urlencode({**guards, 'ticket': ticket})}"
                     return self._resources.transport.send_request(method, uri, body, timeout)
                 except StaleTicketError as error:
                     ticket = error.ticket
-            raise TillerError("UNAVAILABLE", "concurrent writes invalidated the request's ticket")
+            detail = "another write, or a copy of this one, invalidated the request's ticket"
+            raise TillerError("OUTCOME_UNKNOWN", detail)
 
         return retry_request(
             attempt_write, time.monotonic() + REQUEST_TIMEOUT_S, self._resources.closed

@@ -3,7 +3,16 @@
 import time
 from dataclasses import dataclass
 
+from ._errors import NotSentError, TillerError, mark_unconfirmed
 from ._messages import encode_json, encode_text, to_milliseconds
+
+# Every copy of a request gets these: they follow from its content, its token or a stored message.
+FINAL_REFUSAL_CODES = {
+    "CONFLICT",
+    "IDEMPOTENCY_KEY_EXPIRED",
+    "INVALID_REQUEST",
+    "PERMISSION_DENIED",
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,3 +33,10 @@ def add_idempotency(message: bytes, idempotency_key: str, created_at: float | No
     created_at_ms = to_milliseconds(time.time() if created_at is None else created_at)
     fields = encode_json({"idempotency_key": idempotency_key, "created_at_ms": created_at_ms})
     return fields[:-1] + b"," + message[1:]
+
+
+def get_idempotent_outcome(error: TillerError) -> TillerError:
+    """Returns the error that is true of all copies of a send, which has no session to fence."""
+    if isinstance(error, NotSentError) or error.code in {"OUTCOME_UNKNOWN", *FINAL_REFUSAL_CODES}:
+        return error
+    return mark_unconfirmed(error, "a proxy's copy may be stored, and repeating the send is safe")

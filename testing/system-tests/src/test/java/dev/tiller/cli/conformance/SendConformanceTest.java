@@ -3,6 +3,7 @@ package dev.tiller.cli.conformance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.StoredMessage;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,29 @@ class SendConformanceTest extends ConformanceFixture {
               "/messages", FaultyProxy.Action.DROP_RESPONSE, FaultyProxy.Action.FORWARD);
           assertThat(driver.sendIdempotent(queue.createInput("k", "a"), "order")).endsWith("true");
           assertThat(queue.peekBodies("k")).containsExactly("a");
+        });
+  }
+
+  @Test
+  void idempotentSendWhoseLateCopyCanBeStoredIsUnknown() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          String lateQueue = queue.name + "-late";
+          List<String> outcome =
+              driver.sendIdempotent(
+                  ClientProcess.Input.create(lateQueue, "k", new byte[1], Map.of()), "order");
+          observer.getAdminClient().createQueue(lateQueue, QueueOptions.DEFAULT).join();
+          proxy.repeatRequestsContaining(lateQueue);
+
+          assertThat(
+                  observer
+                      .getAdminClient()
+                      .getMessageAdmin()
+                      .peekMessages(lateQueue, "k", 1)
+                      .join())
+              .hasSize(1);
+          assertThat(outcome).containsExactly("OUTCOME_UNKNOWN");
         });
   }
 
