@@ -10,8 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.springframework.aop.support.AopUtils;
-import org.springframework.core.annotation.AnnotatedElementUtils;
-import org.springframework.scheduling.annotation.Async;
 import org.springframework.util.ReflectionUtils;
 
 /** Calls a {@link TillerListener} method through its bean's proxy, so that its advice applies. */
@@ -27,12 +25,7 @@ final class MethodHandler implements Handler {
 
   /** Throws {@link IllegalArgumentException} for a method that cannot be a handler. */
   MethodHandler(Object bean, Method declaredMethod) {
-    if (declaredMethod.getReturnType() != void.class
-        || AnnotatedElementUtils.hasAnnotation(declaredMethod, Async.class)
-        || AnnotatedElementUtils.hasAnnotation(declaredMethod.getDeclaringClass(), Async.class)) {
-      throw new IllegalArgumentException(
-          "it must return void and not be @Async, because its message is committed when it returns");
-    }
+    ListenerProxies.prepareProxies(bean, declaredMethod);
     this.bean = bean;
     method = AopUtils.selectInvocableMethod(declaredMethod, bean.getClass());
     ReflectionUtils.makeAccessible(method);

@@ -12,12 +12,15 @@ import dev.tiller.client.Worker;
 import dev.tiller.client.WorkerStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.StoredMessage;
 import dev.tiller.junit.EmbeddedBroker;
 import dev.tiller.junit.TillerExtension;
 import io.opentelemetry.api.OpenTelemetry;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.sdk.testing.junit5.OpenTelemetryExtension;
 import java.io.IOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,9 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.interceptor.AsyncExecutionInterceptor;
 import org.springframework.boot.Banner;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
@@ -121,6 +126,90 @@ class TillerListenerTest {
     void handleInvalid() {}
   }
 
+  static class SynchronousBase {
+    @TillerListener("queue")
+    void handleInvalid() {}
+  }
+
+  @Async
+  static class InheritsIntoAsyncClass extends SynchronousBase {}
+
+  static class HasAsyncAdvice {
+    @Bean
+    SynchronousBase createTarget() {
+      ProxyFactory factory = new ProxyFactory(new SynchronousBase());
+      factory.addAdvice(new AsyncExecutionInterceptor(Runnable::run));
+      return (SynchronousBase) factory.getProxy();
+    }
+  }
+
+  /** Stands for the annotation of a retry library. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Retryable {}
+
+  static class RetriesThroughFrozenProxy {
+    static class Target {
+      @Retryable
+      @TillerListener("queue")
+      void handleInvalid(Transaction transaction) {}
+    }
+
+    @Bean
+    Target createTarget() {
+      ProxyFactory factory = new ProxyFactory(new Target());
+      factory.setFrozen(true);
+      return (Target) factory.getProxy();
+    }
+  }
+
+  /** The method fails in the first call, and the advice around it in the second. */
+  static class RetriedListener {
+    static class Target {
+      private int callCount;
+
+      @TillerListener("${queue}")
+      public void bookTruck(ReceivedMessage message, Transaction transaction) {
+        transaction.send(message.queue() + "-billing", "k", new byte[] {(byte) ++callCount});
+        if (callCount < 3) {
+          transaction.setState(new byte[1]);
+          transaction.setTimer("reminder", Duration.ZERO, new byte[0]);
+        }
+        if (callCount == 1) {
+          throw new IllegalStateException("the method fails");
+        }
+      }
+    }
+
+    @Bean
+    Target createTarget() {
+      Target target = new Target();
+      ProxyFactory inner = new ProxyFactory(target);
+      inner.addAdvice(
+          (MethodInterceptor)
+              invocation -> {
+                Object result = invocation.proceed();
+                if (target.callCount == 2) {
+                  throw new IllegalStateException("the database's commit fails");
+                }
+                return result;
+              });
+      ProxyFactory outer = new ProxyFactory(inner.getProxy());
+      outer.setProxyTargetClass(true);
+      outer.addAdvice(
+          (MethodInterceptor)
+              invocation -> {
+                while (true) {
+                  try {
+                    return ((ProxyMethodInvocation) invocation).invocableClone().proceed();
+                  } catch (IllegalStateException failure) {
+                    assertThat(target.callCount).isLessThan(3);
+                  }
+                }
+              });
+      return (Target) outer.getProxy();
+    }
+  }
+
   static class HasUnknownParameter {
     @TillerListener("queue")
     void handleInvalid(Integer body) {}
@@ -183,11 +272,33 @@ class TillerListenerTest {
     }
   }
 
+  @Test
+  void callsThatAdviceRetriesCommitNothing() {
+    try (ConfigurableApplicationContext context = startApplication(RetriedListener.class)) {
+      sendMessage(context);
+
+      await().atMost(TIMEOUT).until(() -> getStats().committedTotal() >= 1);
+      assertThat(
+              broker
+                  .getClient()
+                  .getAdminClient()
+                  .getMessageAdmin()
+                  .peekMessages(queue + "-billing", "k", 10)
+                  .join())
+          .map(StoredMessage::body)
+          .containsExactly(new byte[] {3});
+      assertThat(broker.getClient().getLowLevelClient().readState(queue, "k").join()).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       classes = {
         ReturnsFuture.class,
         RunsAsynchronously.class,
+        InheritsIntoAsyncClass.class,
+        HasAsyncAdvice.class,
+        RetriesThroughFrozenProxy.class,
         HasUnknownParameter.class,
         HasUnresolvedQueue.class
       })

@@ -8,11 +8,11 @@ import dev.tiller.client.Message;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.TimerChange;
-import dev.tiller.client.Transaction;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.Throwables;
 import dev.tiller.client.internal.lease.StagedTimer;
+import dev.tiller.client.proxy.spi.RevertibleTransaction;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.packed.MessageView;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The effects and the result of one handler call. The handler owns it until {@link #seal}; it is
  * immutable afterwards.
  */
-final class StagedTransaction implements Transaction {
+final class StagedTransaction implements RevertibleTransaction {
   /** Leaves room in a commit for the largest state and lease handle. */
   static final int MAX_OUTPUT_BYTES =
       Limits.MAX_REQUEST_BYTES - Limits.MAX_STATE_BYTES - 2 * Limits.MAX_KEY_BYTES;
@@ -148,6 +148,25 @@ final class StagedTransaction implements Transaction {
   public void onCommit(CommitListener newListener) {
     checkNotSealed();
     listener = newListener;
+  }
+
+  @Override
+  public Runnable createSavepoint() {
+    int savedOutputCount = outputs.size();
+    int savedTimerCount = timers.size();
+    int savedOutputBytes = outputBytes;
+    SharedBuffer savedState = state;
+    boolean savedStateChanged = stateChanged;
+    CommitListener savedListener = listener;
+    return () -> {
+      checkNotSealed();
+      outputs.subList(savedOutputCount, outputs.size()).clear();
+      timers = new ArrayList<>(timers.subList(0, savedTimerCount));
+      outputBytes = savedOutputBytes;
+      state = savedState;
+      stateChanged = savedStateChanged;
+      listener = savedListener;
+    };
   }
 
   /** Ends the handler's access. {@code handlerError} is what it threw, or null. */

@@ -1,0 +1,76 @@
+package dev.tiller.spring;
+
+import dev.tiller.client.Transaction;
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Set;
+import org.springframework.aop.Advisor;
+import org.springframework.aop.PointcutAdvisor;
+import org.springframework.aop.framework.Advised;
+import org.springframework.aop.framework.AopProxyUtils;
+import org.springframework.aop.interceptor.AsyncExecutionInterceptor;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.core.annotation.AnnotatedElementUtils;
+import org.springframework.core.annotation.MergedAnnotations;
+import org.springframework.scheduling.annotation.Async;
+
+/** Ensures that the advice around a listener cannot commit a call that failed or still runs. */
+final class ListenerProxies {
+  /** The simple names of the annotations of Spring, Spring Retry and Resilience4j. */
+  private static final Set<String> RETRY_ANNOTATIONS =
+      Set.of("Retryable", "Retry", "CircuitBreaker");
+
+  private ListenerProxies() {}
+
+  /** Throws {@link IllegalArgumentException} if the proxies of {@code bean} are not supported. */
+  static void prepareProxies(Object bean, Method method) {
+    Class<?> targetClass = AopProxyUtils.ultimateTargetClass(bean);
+    checkSynchronous(
+        method.getReturnType() == void.class
+            && !AnnotatedElementUtils.hasAnnotation(method, Async.class)
+            && !AnnotatedElementUtils.hasAnnotation(targetClass, Async.class));
+    boolean hasTransaction = List.of(method.getParameterTypes()).contains(Transaction.class);
+    boolean isCovered = true;
+    Object target = bean;
+    while (target instanceof Advised proxy) {
+      for (Advisor advisor : proxy.getAdvisors()) {
+        checkSynchronous(!isAsynchronous(advisor, method, targetClass));
+      }
+      if (proxy.isFrozen()) {
+        isCovered = false;
+      } else if (hasTransaction) {
+        new RollbackInterceptor(method).addToProxy(proxy);
+      }
+      target = AopProxyUtils.getSingletonTarget(proxy);
+    }
+    // A scoped proxy has no singleton target, and an opaque one hides its advisors.
+    isCovered &= target != null && !AopUtils.isAopProxy(target);
+    if (hasTransaction && !isCovered && hasRetryAnnotation(method, targetClass)) {
+      throw new IllegalArgumentException(
+          "a retry through a frozen, opaque or scoped proxy would commit the outputs of failed calls");
+    }
+  }
+
+  private static void checkSynchronous(boolean isSynchronous) {
+    if (!isSynchronous) {
+      throw new IllegalArgumentException(
+          "it must return void and not be @Async, because its message is committed when it returns");
+    }
+  }
+
+  private static boolean isAsynchronous(Advisor advisor, Method method, Class<?> targetClass) {
+    return advisor.getAdvice() instanceof AsyncExecutionInterceptor
+        && (!(advisor instanceof PointcutAdvisor conditional)
+            || (conditional.getPointcut().getClassFilter().matches(targetClass)
+                && conditional.getPointcut().getMethodMatcher().matches(method, targetClass)));
+  }
+
+  private static boolean hasRetryAnnotation(Method method, Class<?> targetClass) {
+    return List.of(method, targetClass).stream()
+        .flatMap(
+            element ->
+                MergedAnnotations.from(element, MergedAnnotations.SearchStrategy.TYPE_HIERARCHY)
+                    .stream())
+        .anyMatch(annotation -> RETRY_ANNOTATIONS.contains(annotation.getType().getSimpleName()));
+  }
+}
