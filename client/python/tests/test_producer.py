@@ -88,6 +88,29 @@ class ProducerTest(unittest.TestCase):
             self.assertRegex(str(future.exception(TIMEOUT_S)), "^OVERLOADED")
         self.assertEqual(len(self.broker.list_bodies("send")), 1)
 
+    def test_refused_queue_neither_reorders_nor_slows_the_topics_of_its_key(self) -> None:
+        stored_bodies = []
+
+        def answer_send(request: Request) -> JsonObject:
+            messages = request.body["messages"]
+            if any(message.get("queue") == "absent" for message in messages):
+                return create_problem("QUEUE_NOT_FOUND")
+            stored_bodies.extend(message["body"] for message in messages)
+            return self.broker.create_reply(request)
+
+        self.broker.routes["send"] = answer_send
+        released = self.block_action("producers")
+        producer = self.client.open_producer()
+        destinations = (tiller.Topic("first"), tiller.Topic("second"), "absent")
+        for index in range(300):
+            producer.send(destinations[index % 3], "key", str(index))
+        released.set()
+
+        producer.flush(TIMEOUT_S)
+
+        self.assertEqual(stored_bodies, [str(index) for index in range(300) if index % 3 != 2])
+        self.assertLess(len(self.broker.list_bodies("send")), 50)
+
     def test_flush_waits_for_all_queues_of_a_refused_batch(self) -> None:
         def answer_send(request: Request) -> JsonObject:
             queues = {message["queue"] for message in request.body["messages"]}

@@ -38,11 +38,14 @@ export interface ProducerSettings {
 interface PendingSend {
   /** The name of the queue, or TOPIC_PREFIX and that of the topic. */
   queue: string;
+  key: string | null;
   encoded: string;
   deadline: number;
   resolve(): void;
   reject(error: TillerError): void;
 }
+
+type Refusals = Map<string, TillerError>;
 
 interface Batch {
   sends: PendingSend[];
@@ -86,7 +89,7 @@ export class Producer extends Closeable {
         checkLimits(queue, key, body, options);
         const deadline = performance.now() + this.settings.sendTimeoutMs;
         const name = typeof queue === "string" ? queue : TOPIC_PREFIX + queue.topic;
-        this.enqueueSend({ queue: name, encoded, deadline, resolve, reject });
+        this.enqueueSend({ queue: name, key, encoded, deadline, resolve, reject });
       } catch (error) {
         this.onSendFailed?.(error, false);
         throw error;
@@ -117,9 +120,12 @@ export class Producer extends Closeable {
       return bisectList(sends);
     }
     const queues = [...new Set(sends.map((send) => send.queue))];
-    return bisectList(queues)
+    const halves = bisectList(queues)
       .map((half) => new Set(half))
       .map((half) => sends.filter((send) => half.has(send.queue)));
+    // A topic and any other destination may lead to one queue.
+    const hasTopic = queues.some((queue) => queue.startsWith(TOPIC_PREFIX));
+    return hasTopic && haveCommonKey(halves[0]!, halves[1]!) ? bisectList(sends) : halves;
   }
 
   protected override async finishWork(timeoutMs: number): Promise<void> {
@@ -190,13 +196,22 @@ export class Producer extends Closeable {
       while (end < sends.length && byteCount < this.maxRequestBytes) {
         byteCount += sends[end++]!.encoded.length;
       }
-      await this.storeSends(sends.slice(start, end), deadline);
+      await this.storeSends(sends.slice(start, end), deadline, new Map());
       const bytesPerMs = byteCount / Math.max(1, performance.now() - startTime);
       this.maxRequestBytes = Math.max(MIN_REQUEST_BYTES, bytesPerMs * TARGET_REQUEST_DURATION_MS);
     }
   }
 
-  private async storeSends(sends: PendingSend[], deadline: number): Promise<void> {
+  /** `refusals` collects the destinations that were refused in earlier parts of the request. */
+  private async storeSends(
+    sends: PendingSend[],
+    deadline: number,
+    refusals: Refusals,
+  ): Promise<void> {
+    sends = refusals.size > 0 ? failRefusedSends(sends, refusals) : sends;
+    if (sends.length === 0) {
+      return;
+    }
     const options = { deadline, signal: this.aborter.signal };
     const messages = sends.map((send) => send.encoded);
     const error = await getFailure(this.session.storeMessages(messages, options, sends[0]!.queue));
@@ -204,10 +219,14 @@ export class Producer extends Closeable {
       sends.forEach((send) => send.resolve());
     } else if (!options.signal.aborted && mayHaveValidSends(sends, error)) {
       for (const part of this.splitSends(sends, error)) {
-        await this.storeSends(part, deadline);
+        await this.storeSends(part, deadline, refusals);
       }
     } else {
-      this.failSends(sends, (await this.confirmFailure?.(error, options)) ?? error);
+      const failure = (await this.confirmFailure?.(error, options)) ?? error;
+      if (failure.code !== "OUTCOME_UNKNOWN" && isQueueRefusal(failure)) {
+        refusals.set(sends[0]!.queue, failure);
+      }
+      this.failSends(sends, failure);
     }
   }
 
@@ -272,6 +291,22 @@ export class NamedProducer extends Producer {
 
 function bisectList<T>(list: T[]): T[][] {
   return [list.slice(0, list.length >> 1), list.slice(list.length >> 1)];
+}
+
+function haveCommonKey(first: PendingSend[], second: PendingSend[]): boolean {
+  const firstKeys = new Set(first.map((send) => send.key));
+  return second.some((send) => send.key !== null && firstKeys.has(send.key));
+}
+
+/** Returns the other sends. Sends that alternate with these would else take a request each. */
+function failRefusedSends(sends: PendingSend[], refusals: Refusals): PendingSend[] {
+  for (const send of sends) {
+    const refusal = refusals.get(send.queue);
+    if (refusal) {
+      send.reject(refusal);
+    }
+  }
+  return sends.filter((send) => !refusals.has(send.queue));
 }
 
 function hasCapacity({ sends, byteCount }: Batch, send: PendingSend): boolean {

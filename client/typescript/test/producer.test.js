@@ -1,6 +1,6 @@
 // Producers against a mock broker. ConformanceTest.java has the tests with a cluster.
 
-import { equal, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createProblem, startMocks } from "./mock-broker.js";
@@ -120,4 +120,30 @@ test("a refusal is unknown if the token cannot close the session", async (contex
       detail: /UNAUTHENTICATED/,
     });
   }
+});
+
+test("a refused queue neither reorders nor slows the topics of its key", async (context) => {
+  const { client, broker } = await startMocks(context);
+  const storedBodies = [];
+  broker.routes.send = (request) => {
+    const { messages } = request.body;
+    if (messages.some((message) => message.queue === "absent")) {
+      return createProblem("QUEUE_NOT_FOUND");
+    }
+    storedBodies.push(...messages.map((message) => Number(message.body)));
+    return broker.createReply(request);
+  };
+  const producer = client.openProducer();
+  const destinations = [{ topic: "first" }, { topic: "second" }, "absent"];
+  const indexes = [...Array(300).keys()];
+
+  await Promise.allSettled(
+    indexes.map((index) => producer.send(destinations[index % 3], "key", String(index))),
+  );
+
+  deepEqual(
+    storedBodies,
+    indexes.filter((index) => index % 3 !== 2),
+  );
+  ok(broker.listRequests("send").length < 25);
 });

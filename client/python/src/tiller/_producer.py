@@ -18,7 +18,7 @@ from ._errors import (
     mark_unconfirmed,
 )
 from ._limits import check_limits
-from ._messages import Destination, encode_message
+from ._messages import Destination, Topic, encode_message
 from ._process import ProcessLocal
 from ._session import AnonymousSession, Session
 from ._threads import logger, start_thread
@@ -47,12 +47,14 @@ class ProducerSettings:
 @dataclass(slots=True)
 class PendingSend:
     queue: Destination
+    key: str | None
     encoded: bytes
     deadline: float
     future: Future[None]
 
 
 Halves = tuple[list[PendingSend], list[PendingSend]]
+Refusals = dict[Destination, TillerError]
 
 
 class Producer(Closeable):
@@ -100,7 +102,7 @@ class Producer(Closeable):
                 headers = add_trace_context(headers, self._settings.trace_context())
             encoded = encode_message(queue, key, body, headers, delay, ttl)
             check_limits(queue, key, body, headers, delay, ttl)
-            producer._enqueue_send(queue, encoded, future)
+            producer._enqueue_send(queue, key, encoded, future)
         except BaseException as error:
             self._on_send_failed(error, was_enqueued=False)
             if not isinstance(error, TillerError):
@@ -130,7 +132,9 @@ class Producer(Closeable):
             producer._refuse_new_sends(inherited._refusal)
         return producer
 
-    def _enqueue_send(self, queue: Destination, encoded: bytes, future: Future[None]) -> None:
+    def _enqueue_send(
+        self, queue: Destination, key: str | None, encoded: bytes, future: Future[None]
+    ) -> None:
         with self._condition:
             # A future's callback runs on the only thread that can free buffer space.
             if self._free_bytes <= 0 and threading.current_thread() is not self._thread:
@@ -145,7 +149,7 @@ class Producer(Closeable):
             if not self._waiting:
                 self._condition.notify_all()
             deadline = time.monotonic() + self._settings.send_timeout
-            self._waiting.append(PendingSend(queue, encoded, deadline, future))
+            self._waiting.append(PendingSend(queue, key, encoded, deadline, future))
             self._last_future = future
         # A signal handler may have closed the producer since the check of the refusal.
         if self._aborted.is_set():
@@ -155,7 +159,7 @@ class Producer(Closeable):
         try:
             while byte_count := self._fill_batch():
                 start_time = time.monotonic()
-                self._store_batch(self._batch)
+                self._store_batch(self._batch, {})
                 self._resize_batches(byte_count, time.monotonic() - start_time)
                 with self._condition:
                     self._free_bytes += byte_count + len(self._batch) * SEND_OVERHEAD_BYTES
@@ -190,8 +194,11 @@ class Producer(Closeable):
                 batch.append(waiting.popleft())
             return byte_count
 
-    def _store_batch(self, batch: list[PendingSend]) -> None:
-        if batch[0].future.done():
+    def _store_batch(self, batch: list[PendingSend], refusals: Refusals) -> None:
+        """`refusals` collects the destinations that were refused in earlier parts of the batch."""
+        if refusals:
+            batch = _fail_refused_sends(batch, refusals)
+        if not batch or batch[0].future.done():
             return
         deadline = self._batch[-1].deadline
         try:
@@ -207,9 +214,11 @@ class Producer(Closeable):
                 self._fail_pending_sends(unknown, unknown)
             elif _may_have_valid_sends(batch, get_refusal(error)):
                 for part in self._split_batch(batch, get_refusal(error)):
-                    self._store_batch(part)
+                    self._store_batch(part, refusals)
             else:
                 failure = self._confirm_failure(error, deadline)
+                if failure.code in QUEUE_REFUSAL_CODES:
+                    refusals[batch[0].queue] = failure
                 _resolve_sends(batch, failure)
                 self._on_send_failed(failure, was_enqueued=True)
         else:
@@ -221,10 +230,13 @@ class Producer(Closeable):
             return _bisect_sends(batch)
         queues = list(dict.fromkeys(send.queue for send in batch))
         first_queues = set(queues[: len(queues) // 2])
-        return (
+        halves = (
             [send for send in batch if send.queue in first_queues],
             [send for send in batch if send.queue not in first_queues],
         )
+        # A topic and any other destination may lead to one queue.
+        has_topic = any(isinstance(queue, Topic) for queue in queues)
+        return _bisect_sends(batch) if has_topic and _have_common_key(*halves) else halves
 
     def _confirm_failure(self, error: TillerError, deadline: float) -> TillerError:
         """Returns the error that is true of all copies, which an anonymous session's already is."""
@@ -315,6 +327,22 @@ class NamedProducer(Producer):
 
 def _bisect_sends(sends: list[PendingSend]) -> Halves:
     return sends[: len(sends) // 2], sends[len(sends) // 2 :]
+
+
+def _have_common_key(first: list[PendingSend], second: list[PendingSend]) -> bool:
+    first_keys = {send.key for send in first if send.key is not None}
+    return any(send.key in first_keys for send in second)
+
+
+def _fail_refused_sends(sends: list[PendingSend], refusals: Refusals) -> list[PendingSend]:
+    """Returns the other sends. Sends that alternate with these would else take a request each."""
+    refused_sends: dict[Destination, list[PendingSend]] = {}
+    for send in sends:
+        if send.queue in refusals:
+            refused_sends.setdefault(send.queue, []).append(send)
+    for queue, queue_sends in refused_sends.items():
+        _resolve_sends(queue_sends, refusals[queue])
+    return [send for send in sends if send.queue not in refusals]
 
 
 def _may_have_valid_sends(batch: list[PendingSend], error: TillerError) -> bool:

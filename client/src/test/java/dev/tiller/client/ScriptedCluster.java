@@ -65,6 +65,9 @@ final class ScriptedCluster {
   /** Leaves lookups for the test to answer. */
   boolean manualLookups;
 
+  /** Does the same for the deletions of sessions. */
+  boolean manualCloses;
+
   /** Delays each request after the handshake. */
   long roundTripMs;
 
@@ -74,6 +77,8 @@ final class ScriptedCluster {
   private final List<Call> calls = new ArrayList<>();
   private Network.Listener listener;
   private long openCount;
+  private int lastShardId = shardIdsByStartKey.size();
+  private long rangeVersion;
 
   ScriptedCluster() {
     this(Interceptor.NONE);
@@ -126,7 +131,14 @@ final class ScriptedCluster {
   }
 
   void splitAtKey(long routeKey) {
-    shardIdsByStartKey.put(routeKey, shardIdsByStartKey.size() + 1);
+    shardIdsByStartKey.put(routeKey, ++lastShardId);
+    skipBackoff();
+  }
+
+  /** Merges the shard that starts at a queue into its predecessor. */
+  void mergeAtQueue(int queueId) {
+    shardIdsByStartKey.remove(RouteKeys.getQueueStart(queueId));
+    rangeVersion++;
     skipBackoff();
   }
 
@@ -224,10 +236,7 @@ final class ScriptedCluster {
       case GET_ROUTING -> call.respond(Response.newBuilder().setRouting(createRouting()));
       case LOOKUP_QUEUE -> answerLookup(call, queueIds.get(request.getLookupQueue().getName()));
       case OPEN_SESSION -> answerOpen(call, request.getOpenSession().getSession());
-      case CLOSE_SESSION -> {
-        closedSessions.add(request.getCloseSession().getSession());
-        call.respond(Response.newBuilder());
-      }
+      case CLOSE_SESSION -> answerClose(call, request.getCloseSession().getSession());
       default -> calls.add(call);
     }
   }
@@ -240,6 +249,15 @@ final class ScriptedCluster {
     } else {
       call.respond(
           Response.newBuilder().setQueue(QueueDescriptor.newBuilder().setQueueId(queueId)));
+    }
+  }
+
+  private void answerClose(Call call, SessionId session) {
+    if (manualCloses) {
+      calls.add(call);
+    } else {
+      closedSessions.add(session);
+      call.respond(Response.newBuilder());
     }
   }
 
@@ -268,6 +286,7 @@ final class ScriptedCluster {
                 .setEndKey(
                     Objects.requireNonNullElse(
                         shardIdsByStartKey.higherKey(startKey), RouteKeys.END_KEY))
+                .setRangeVersion(rangeVersion)
                 .addReplicaIds(1)
                 .setLeaderId(1));
     return routing.build();

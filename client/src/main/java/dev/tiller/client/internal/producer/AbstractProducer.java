@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
 
   /**
    * The sends that wait to be routed, by {@link #getRoutingGroup}. The first of a group waits for
-   * its queue's ID or its shard's location, and the others behind it.
+   * its queue's ID, its shard's location or earlier sends of its key, and the others behind it.
    */
   private final Map<String, Deque<PendingSend>> unroutedSends = new LinkedHashMap<>(2);
 
@@ -47,6 +48,9 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     reserveQuota = buffer.createReserveQuota();
     tracker = new SendTracker(context, stopsAtFailure, this::dropExpiredSends);
   }
+
+  /** Receives each send in the order of the calls, before it is routed. */
+  void onSendAccepted(PendingSend send) {}
 
   /** Returns the session for a send that has its route key, or null if the send must wait. */
   abstract @Nullable SendSession selectSession(PendingSend send);
@@ -167,11 +171,23 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
       return;
     }
     tracker.trackSend(send);
+    onSendAccepted(send);
     send.lookup = context.getQueues().resolveName(send.staged.queue());
     String group = getRoutingGroup(send);
     if (unroutedSends.containsKey(group) || !tryRoute(send)) {
       unroutedSends.computeIfAbsent(group, unused -> new ArrayDeque<>(2)).add(send);
     }
+  }
+
+  final Stream<PendingSend> streamUnresolvedSends() {
+    return Stream.concat(
+        getSessions().stream().flatMap(SendSession::streamSends),
+        unroutedSends.values().stream().flatMap(Deque::stream));
+  }
+
+  /** Resumes the routing of {@code group} in a later task. */
+  final void scheduleRouting(String group) {
+    context.getLoop().execute(() -> routeSends(group));
   }
 
   private void routeSends(String group) {
@@ -195,7 +211,7 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
             context.getSettings().sendTimeoutMs(),
             failure -> {
               send.levelRefusal = failure;
-              context.getLoop().execute(() -> routeSends(group));
+              scheduleRouting(group);
             });
   }
 
@@ -203,6 +219,9 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   private boolean tryRoute(PendingSend send) {
     if (tracker.tryDropSend(send)) {
       return true;
+    }
+    if (send.isBlockedByKey()) {
+      return false;
     }
     String group = getRoutingGroup(send);
     if (send.levelRefusal != null) {

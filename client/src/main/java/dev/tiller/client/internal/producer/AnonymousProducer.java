@@ -2,29 +2,25 @@ package dev.tiller.client.internal.producer;
 
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.routing.ShardLocation;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A producer with one session on each shard that it sends to, so that nothing is forwarded. */
+/**
+ * A producer with one session on each shard that it sends to, so that nothing is forwarded, except
+ * the sends that {@link TopicOrder} has pinned.
+ */
 public final class AnonymousProducer extends AbstractProducer {
-  /** A session and the range of its shard when the session was created. */
-  private record Assignment(SendSession session, long startKey, long endKey) {
-    boolean containsKey(long routeKey) {
-      return startKey <= routeKey && routeKey < endKey;
-    }
-  }
-
   private static final int MIN_TRIM_SIZE = 1024;
 
-  private final Map<Integer, Assignment> assignmentsByShardId = new HashMap<>(4);
+  private final RangeSessions rangeSessions;
+  private final TopicOrder topicOrder;
+  private final Map<Integer, SendSession> pinnedSessionsByShardId = new HashMap<>(0);
 
   /** The ID with which each queue's unresolved sends chose their sessions. */
   private final Map<String, Integer> routedQueueIds = new HashMap<>(4);
@@ -34,26 +30,41 @@ public final class AnonymousProducer extends AbstractProducer {
   /** Creates a producer without sessions. */
   public AnonymousProducer(ClientContext context, SendBuffer buffer) {
     super(context, buffer, false);
+    rangeSessions = new RangeSessions(context, tracker);
+    topicOrder = new TopicOrder(this::streamUnresolvedSends, this::scheduleRouting);
+  }
+
+  @Override
+  void onSendAccepted(PendingSend send) {
+    topicOrder.addSend(send);
   }
 
   @Override
   @Nullable SendSession selectSession(PendingSend send) {
-    ShardLocation shard = context.getRouter().getTable().findShard(send.message.routeKey());
-    if (shard == null || !tryRecordQueueId(send.staged.queue(), send.getQueueId())) {
+    long routeKey = send.message.routeKey();
+    ShardLocation shard = context.getRouter().getTable().findShard(routeKey);
+    if (shard == null) {
       return null;
     }
-    Assignment assignment = assignmentsByShardId.get(shard.getShardId());
-    return assignment != null ? assignment.session() : createSession(shard);
+    if (send.pinned) {
+      return selectPinnedSession(send, shard);
+    }
+    return tryRecordQueueId(send.staged.queue(), send.getQueueId())
+        ? rangeSessions.selectSession(shard, routeKey)
+        : null;
   }
 
   @Override
   Collection<SendSession> getSessions() {
-    return assignmentsByShardId.values().stream().map(Assignment::session).toList();
+    return Stream.concat(rangeSessions.streamSessions(), pinnedSessionsByShardId.values().stream())
+        .toList();
   }
 
   @Override
   String getRoutingGroup(PendingSend send) {
-    return send.staged.queue();
+    return send.pinned
+        ? Objects.requireNonNull(Objects.requireNonNull(send.orderKey).routingGroup)
+        : send.staged.queue();
   }
 
   /**
@@ -78,38 +89,22 @@ public final class AnonymousProducer extends AbstractProducer {
   }
 
   private Stream<String> streamUnresolvedNames() {
-    return getSessions().stream()
+    return rangeSessions
+        .streamSessions()
         .flatMap(SendSession::streamSends)
         .map(send -> send.staged.queue());
   }
 
-  /**
-   * If the shard was split from one that has a session, earlier sends of the same keys may still be
-   * on their way through that session. The new one must not overtake them. It takes over those that
-   * have not been transmitted, which the overloaded parent would otherwise have to forward.
-   */
-  private SendSession createSession(ShardLocation shard) {
-    long startKey = shard.getStartKey();
-    SendSession session = new SendSession(context, tracker, startKey);
-    Assignment assignment = new Assignment(session, startKey, shard.getEndKey());
-    List<SendSession> predecessors =
-        assignmentsByShardId.values().stream()
-            .filter(earlier -> earlier.containsKey(startKey))
-            .map(Assignment::session)
-            .toList();
-    assignmentsByShardId.put(shard.getShardId(), assignment);
-    if (predecessors.stream().anyMatch(SendSession::hasReroutedSends)) {
-      predecessors.forEach(predecessor -> session.addBarrier(predecessor, send -> true));
-      return session;
+  /** The session's shard forwards the sends to the key's other destinations, in their order. */
+  private SendSession selectPinnedSession(PendingSend send, ShardLocation shard) {
+    TopicOrder.Key key = Objects.requireNonNull(send.orderKey);
+    if (key.session == null) {
+      // A home key at the start of the range would make each forwarded send refresh the route.
+      key.session =
+          pinnedSessionsByShardId.computeIfAbsent(
+              shard.getShardId(),
+              unused -> new SendSession(context, tracker, send.message.routeKey()));
     }
-    Predicate<PendingSend> isInRange = send -> assignment.containsKey(send.message.routeKey());
-    List<PendingSend> takenSends = new ArrayList<>();
-    for (SendSession predecessor : predecessors) {
-      takenSends.addAll(predecessor.takeWaitingSends(isInRange));
-      session.addBarrier(predecessor, isInRange);
-    }
-    takenSends.sort(Comparator.comparingLong(send -> send.routingOrdinal));
-    takenSends.forEach(session::enqueueSend);
-    return session;
+    return key.session;
   }
 }

@@ -58,6 +58,15 @@ final class PendingSend extends IntrusiveList.Node<PendingSend> {
    */
   boolean isolated;
 
+  /** Present from the call until the send is stored or can no longer be, if its key is tracked. */
+  TopicOrder.@Nullable Key orderKey;
+
+  /** See {@link TopicOrder}. */
+  boolean pinned;
+
+  /** It is resolved as unknown, but may be stored until its session has been deleted. */
+  boolean abandoned;
+
   PendingSend(
       StagedMessage staged,
       long suppliedSequence,
@@ -83,6 +92,19 @@ final class PendingSend extends IntrusiveList.Node<PendingSend> {
     if (queueId == RouteKeys.MISSING_QUEUE_ID) {
       isolated = true;
       queueVerified = true;
+    }
+  }
+
+  /** Returns whether the send must wait for earlier ones of its key that take other sessions. */
+  boolean isBlockedByKey() {
+    return pinned && orderKey != null && orderKey.hasUnpinnedSends();
+  }
+
+  /** Lets the later sends of its key proceed, unless this resolved one may still be stored. */
+  void releaseKey() {
+    if (orderKey != null && !abandoned) {
+      orderKey.removeSend(this);
+      orderKey = null;
     }
   }
 

@@ -58,6 +58,9 @@ final class SendSession {
   /** An abandoned identity that must be deleted first, so that its sends cannot be stored late. */
   private @Nullable SessionId retiredId;
 
+  /** The sends of {@link #retiredId} that got no answer. */
+  private List<PendingSend> abandonedSends = List.of();
+
   private @Nullable Failure lastFailure;
   private long lastBackoffEndMs = Long.MIN_VALUE;
   private long nextSequence;
@@ -135,10 +138,13 @@ final class SendSession {
     return sends;
   }
 
-  /** Returns the unresolved sends. */
+  /** Returns the sends that may still be stored. */
   Stream<PendingSend> streamSends() {
-    return Stream.concat(
-        batches.stream().flatMap(batch -> batch.sends.stream()), waitingSends.stream());
+    return Stream.of(
+            abandonedSends.stream(),
+            batches.stream().flatMap(batch -> batch.sends.stream()),
+            waitingSends.stream())
+        .flatMap(sends -> sends);
   }
 
   void enqueueSend(PendingSend send) {
@@ -166,6 +172,16 @@ final class SendSession {
       // The shard deletes the session after its retention time if this request is lost.
       context.getRouter().sendToKey(homeKey, createClose(identity.getSession()), response -> {});
     }
+  }
+
+  /** Closes the session and returns true if it has no work. */
+  boolean tryCloseIfIdle() {
+    if (hasWork()) {
+      return false;
+    }
+    close();
+    successors.forEach(SendSession::scheduleTransmit);
+    return true;
   }
 
   private void transmitSends() {
@@ -408,6 +424,11 @@ final class SendSession {
         batches.stream().filter(batch -> batch.mayBeStored).toList();
     batches.removeAll(unansweredBatches);
     dissolveRefusedBatches();
+    if (!named && failure.getCode() != FailureCode.SESSION_EXPIRED) {
+      retiredId = current.getSession();
+      abandonedSends = unansweredBatches.stream().flatMap(batch -> batch.sends.stream()).toList();
+      abandonedSends.forEach(send -> send.abandoned = true);
+    }
     unansweredBatches.forEach(batch -> failBatch(batch, failure));
     if (named) {
       String detail =
@@ -420,7 +441,6 @@ final class SendSession {
       tracker.stopAllSends(Errors.toException(refusal));
     } else {
       identity = null;
-      retiredId = failure.getCode() == FailureCode.SESSION_EXPIRED ? null : current.getSession();
     }
   }
 
@@ -487,6 +507,7 @@ final class SendSession {
       adoptIdentity(response.getSessionOpened());
     } else if (!response.hasFailure() || failure.getCode() == FailureCode.SESSION_EXPIRED) {
       retiredId = null;
+      releaseAbandonedSends();
     } else {
       if (!Failures.isRetriable(failure.getCode())) {
         failWaitingSends(failure);
@@ -498,6 +519,14 @@ final class SendSession {
     } else {
       scheduleTransmit();
     }
+  }
+
+  private void releaseAbandonedSends() {
+    for (PendingSend send : abandonedSends) {
+      send.abandoned = false;
+      send.releaseKey();
+    }
+    abandonedSends = List.of();
   }
 
   private void adoptIdentity(SessionOpened opened) {

@@ -70,6 +70,7 @@ final class SendTracker {
    * waiting callbacks.
    */
   void resolveSaved(PendingSend send, SendReceipt receipt) {
+    send.releaseKey();
     if (markReported(send)) {
       context.executeCallback(
           () -> {
@@ -86,6 +87,7 @@ final class SendTracker {
   void resolveFailed(PendingSend send, TillerException failure) {
     // The future's callbacks may need the space for their own sends.
     context.executeCallback(send.allocation::releaseBytes);
+    send.releaseKey();
     stopSuccessors(send, failure);
     reportFailure(send, failure);
   }
@@ -93,6 +95,7 @@ final class SendTracker {
   /** Resolves a send that is already reported. */
   void releaseSend(PendingSend send) {
     send.allocation.releaseBytes();
+    send.releaseKey();
     if (send.reportedFailure != null) {
       stopSuccessors(send, send.reportedFailure);
     }

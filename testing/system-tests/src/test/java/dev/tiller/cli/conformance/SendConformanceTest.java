@@ -3,10 +3,15 @@ package dev.tiller.cli.conformance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.Message;
+import dev.tiller.client.Worker;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.client.admin.TopicAdmin;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Idempotent sends and topics in every client library. */
@@ -92,6 +97,63 @@ class SendConformanceTest extends ConformanceFixture {
           assertThat(all.peekBodies("k")).containsExactly("a", "c", "d");
           assertThat(filtered.peekBodies("k")).containsExactly("c");
         });
+  }
+
+  /** The refused message makes the HTTP clients divide their batch. */
+  @Test
+  void keyKeepsItsOrderAcrossTopicsAndDirectSends() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue queue = createQueue();
+          List<String> topics = List.of(queue.name + "-first", queue.name + "-second");
+          topics.forEach(topic -> driver.subscribeQueue(topic, queue.name, Map.of()));
+          List<String> bodies = IntStream.range(0, 90).mapToObj(String::valueOf).toList();
+          List<ClientProcess.Input> inputs = new ArrayList<>();
+          for (int index = 0; index < bodies.size(); index++) {
+            String body = bodies.get(index);
+            inputs.add(
+                index % 3 == 2
+                    ? queue.createInput("k", body)
+                    : createEvent(topics.get(index % 3), body));
+            if (index % 30 == 15) {
+              inputs.add(createEvent(queue.name + "-absent", "refused"));
+            }
+          }
+
+          assertThat(driver.sendMessages(inputs.toArray(ClientProcess.Input[]::new)))
+              .filteredOn(outcome -> !outcome.equals("SAVED"))
+              .containsExactly("QUEUE_NOT_FOUND", "QUEUE_NOT_FOUND", "QUEUE_NOT_FOUND");
+          assertThat(queue.peekBodies("k")).isEqualTo(bodies);
+        });
+  }
+
+  @Test
+  void commitKeepsTheOrderOfItsOutputsAcrossATopicAndItsQueue() {
+    TestQueue input = createQueue();
+    TestQueue output = createQueue();
+    TopicAdmin topics = observer.getAdminClient().getTopicAdmin();
+    topics.putTopic(output.name).join();
+    topics.putSubscription(output.name, output.name, Map.of()).join();
+    observer.openProducer().send(input.name, "k", new byte[0]).join();
+    List<String> bodies = IntStream.range(0, 6).mapToObj(String::valueOf).toList();
+
+    try (Worker worker =
+        observer
+            .newWorker(input.name)
+            .start(
+                (message, transaction) -> {
+                  for (int index = 0; index < bodies.size(); index++) {
+                    byte[] body = bodies.get(index).getBytes(UTF_8);
+                    transaction.send(
+                        index % 2 == 0
+                            ? Message.toTopic(output.name, "k", body)
+                            : Message.of(output.name, "k", body));
+                  }
+                })) {
+      output.waitForStoredCount(bodies.size());
+    }
+
+    assertThat(output.peekBodies("k")).isEqualTo(bodies);
   }
 
   private static ClientProcess.Input createEvent(String topic, String body) {
