@@ -1,10 +1,9 @@
 package dev.tiller.storage.checkpoint;
 
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongRBTreeMap;
 import it.unimi.dsi.fastutil.objects.Object2LongSortedMap;
 import java.nio.ByteBuffer;
@@ -27,8 +26,17 @@ final class SizeSample {
 
   static final ByteString END_KEY = ByteString.fromHex("ff01");
 
-  /** Ranges are distinguished by this many leading bytes of their bounds. */
+  /** Estimates distinguish ranges by this many leading bytes of their bounds. */
   private static final int KEY_PREFIX_BYTES = 14;
+
+  /**
+   * Deletions distinguish these further bytes, which complete the key of a list's chunk. An
+   * element's value has them after its weight, as an integer.
+   */
+  private static final int KEY_SUFFIX_BYTES = 3;
+
+  /** The suffix of an element of data format 4 or earlier, which stored none. */
+  private static final int DEFAULT_SUFFIX = 0;
 
   private static final int FINGERPRINT_OFFSET = START_KEY.size() + KEY_PREFIX_BYTES;
   static final int MIN_INTERVAL_BYTES = 64 << 10;
@@ -36,13 +44,16 @@ final class SizeSample {
 
   private final Object2LongSortedMap<byte[]> weights =
       new Object2LongRBTreeMap<>(Arrays::compareUnsigned);
-  private final LongSet fingerprints = new LongOpenHashSet();
+  private final Long2IntMap suffixesByFingerprint = new Long2IntOpenHashMap();
   private final SplittableRandom random = new SplittableRandom(0);
   private long totalBytes;
 
   /** Adds an element that the store holds. */
   synchronized void loadElement(KeyValue row) {
-    addElement(row.key().toByteArray(), Longs.fromByteArray(row.value().toByteArray()));
+    ByteBuffer value = row.value().asReadOnlyByteBuffer();
+    long weight = value.getLong();
+    addElement(
+        row.key().toByteArray(), weight, value.hasRemaining() ? value.getInt() : DEFAULT_SUFFIX);
   }
 
   synchronized void recordBatch(CheckpointBatch batch, CheckpointBatch updates) {
@@ -67,23 +78,45 @@ final class SizeSample {
       byte[] array, int keyOffset, int keyLength, long sizeBytes, CheckpointBatch updates) {
     long fingerprint =
         Hashing.farmHashFingerprint64().hashBytes(array, keyOffset, keyLength).asLong();
-    if (fingerprints.contains(fingerprint)) {
+    if (suffixesByFingerprint.containsKey(fingerprint)) {
       removeElement(createElementKey(array, keyOffset, keyLength, fingerprint), updates);
     }
     long intervalBytes = Math.max(MIN_INTERVAL_BYTES, totalBytes / INTERVALS_PER_STORE);
     if (sizeBytes > 0 && random.nextDouble() * intervalBytes < sizeBytes) {
       byte[] elementKey = createElementKey(array, keyOffset, keyLength, fingerprint);
       long weight = Math.max(sizeBytes, intervalBytes);
-      addElement(elementKey, weight);
-      updates.put(ByteString.copyFrom(elementKey), ByteString.copyFrom(Longs.toByteArray(weight)));
+      int suffix = readSuffix(array, keyOffset, keyLength);
+      addElement(elementKey, weight, suffix);
+      byte[] value =
+          ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(weight).putInt(suffix).array();
+      updates.put(ByteString.copyFrom(elementKey), ByteString.copyFrom(value));
     }
   }
 
   private void recordRangeDeletion(
       ByteString startKey, ByteString endKey, CheckpointBatch updates) {
-    for (byte[] elementKey : List.copyOf(selectRange(startKey, endKey).keySet())) {
-      removeElement(elementKey, updates);
+    byte[] startBound = createBound(startKey);
+    int startSuffix = readSuffix(startKey.toByteArray(), 0, startKey.size());
+    byte[] endBound = createBound(endKey);
+    int endSuffix = readSuffix(endKey.toByteArray(), 0, endKey.size());
+    if (endSuffix > 0) {
+      // The elements with the end's own prefix can be on either side of it.
+      Arrays.fill(endBound, FINGERPRINT_OFFSET, endBound.length, (byte) 0xff);
     }
+    for (byte[] elementKey : List.copyOf(weights.subMap(startBound, endBound).keySet())) {
+      if (compareElement(elementKey, startBound, startSuffix) >= 0
+          && compareElement(elementKey, endBound, endSuffix) < 0) {
+        removeElement(elementKey, updates);
+      }
+    }
+  }
+
+  private int compareElement(byte[] elementKey, byte[] bound, int boundSuffix) {
+    int order =
+        Arrays.compareUnsigned(elementKey, 0, FINGERPRINT_OFFSET, bound, 0, FINGERPRINT_OFFSET);
+    return order != 0
+        ? order
+        : Integer.compare(suffixesByFingerprint.get(readFingerprint(elementKey)), boundSuffix);
   }
 
   synchronized long estimateRangeBytes(ByteString startKey, ByteString endKey) {
@@ -98,15 +131,29 @@ final class SizeSample {
     return weights.subMap(createBound(startKey), createBound(endKey));
   }
 
-  private void addElement(byte[] elementKey, long weight) {
+  private void addElement(byte[] elementKey, long weight, int suffix) {
     totalBytes += weight - weights.put(elementKey, weight);
-    fingerprints.add(ByteBuffer.wrap(elementKey).getLong(FINGERPRINT_OFFSET));
+    suffixesByFingerprint.put(readFingerprint(elementKey), suffix);
   }
 
   private void removeElement(byte[] elementKey, CheckpointBatch updates) {
     totalBytes -= weights.removeLong(elementKey);
-    fingerprints.remove(ByteBuffer.wrap(elementKey).getLong(FINGERPRINT_OFFSET));
+    suffixesByFingerprint.remove(readFingerprint(elementKey));
     updates.delete(ByteString.copyFrom(elementKey));
+  }
+
+  private static long readFingerprint(byte[] elementKey) {
+    return ByteBuffer.wrap(elementKey).getLong(FINGERPRINT_OFFSET);
+  }
+
+  private static int readSuffix(byte[] array, int keyOffset, int keyLength) {
+    int suffix = 0;
+    for (int index = KEY_PREFIX_BYTES; index < KEY_PREFIX_BYTES + KEY_SUFFIX_BYTES; index++) {
+      suffix =
+          suffix << Byte.SIZE
+              | (index < keyLength ? Byte.toUnsignedInt(array[keyOffset + index]) : 0);
+    }
+    return suffix;
   }
 
   private static byte[] createElementKey(
