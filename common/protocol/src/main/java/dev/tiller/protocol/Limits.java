@@ -49,6 +49,9 @@ public final class Limits {
   /** An HTTP request starts no later step of a purge. */
   public static final long LAST_HTTP_PURGE_STEP_MS = 7000;
 
+  /** A ticket starts a purge for this long: its lifetime less {@link #LAST_HTTP_PURGE_STEP_MS}. */
+  public static final long PURGE_TICKET_MS = 3000;
+
   public static final int MAX_TAG_COUNT = 50;
   public static final int MAX_TAG_KEY_LENGTH = 128;
   public static final int MAX_TAG_VALUE_LENGTH = 256;

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.FailureCode;
@@ -118,6 +119,37 @@ class AdminScanTest {
     assertThat(call.getRequest().getShardAdmin().getCursor()).isEqualTo(position);
     transport.getLoops().get(0).execute(() -> call.respond(Response.getDefaultInstance()));
     assertThat(second.join()).contains("\"complete\":true").doesNotContain("next_after");
+  }
+
+  @Test
+  void overtakenPurgeIsAnsweredOnlyOnceItsCopyHasEnded() throws Exception {
+    Response.Builder stale = Failures.createResponse(FailureCode.STALE_TICKET, "scripted");
+    stale.getFailureBuilder().getTicketBuilder().setIssuerId(1);
+    Response.Builder firstStep = Response.newBuilder();
+    firstStep.getShardAdminBuilder().getNextTicketBuilder().setIssuerId(1);
+    firstStep
+        .getShardAdminBuilder()
+        .getNextCursorBuilder()
+        .setRouteKey(RouteKeys.getQueueStart(1))
+        .setPurgeToken(5);
+    String path = "/v1/queues/live/purge?ticket=";
+    CompletableFuture<String> refusal = postRequest(path);
+    answerNextCall(stale);
+    String ticket = new ObjectMapper().readTree(refusal.join()).get("ticket").asText();
+
+    long startNanos = System.nanoTime();
+    CompletableFuture<String> reply = postRequest(path + ticket);
+    answerNextCall(firstStep);
+    answerNextCall(stale);
+
+    assertThat(reply.join()).contains("\"complete\":false");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(8));
+  }
+
+  private void answerNextCall(Response.Builder response) {
+    Call call = await().until(pageCalls::poll, Objects::nonNull);
+    transport.getLoops().get(0).execute(() -> call.respond(response.build()));
   }
 
   @Test

@@ -23,11 +23,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +50,17 @@ public final class RepairApi {
   /** Above the client's request timeout, and below the 10 s within which a request ends. */
   private static final long BULK_TIMEOUT_MS = 9000;
 
+  /** A request starts no later step of a purge. */
+  private static final long LAST_PURGE_STEP_MS = 5000;
+
+  /** After a purge's ticket was issued, no request with it deletes what is stored this late. */
+  private static final long PURGE_COPY_LIFETIME_MS = Limits.PURGE_TICKET_MS + LAST_PURGE_STEP_MS;
+
   private static final RedriveOptions REDRIVE_DEFAULTS =
       RedriveOptions.DEFAULT.withMaxCount(10_000).withTimeout(Duration.ofMillis(BULK_TIMEOUT_MS));
+
+  private static final Set<ErrorCode> TRANSIENT_CODES =
+      Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE);
 
   private static final int RETRY_PAGE_SIZE = 1000;
 
@@ -113,12 +124,13 @@ public final class RepairApi {
     AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, ""));
     CompletableFuture<Void> stopSignal = new CompletableFuture<>();
     long startNanos = System.nanoTime();
+    AtomicInteger stepCount = new AtomicInteger();
     // The listener runs between two steps.
     PurgeListener listener =
         (count, cursor) -> {
           progress.set(new Progress(count, cursor));
-          if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
-              > Limits.LAST_HTTP_PURGE_STEP_MS) {
+          stepCount.incrementAndGet();
+          if (getElapsedMs(startNanos) > LAST_PURGE_STEP_MS) {
             stopSignal.complete(null);
           }
         };
@@ -129,9 +141,34 @@ public final class RepairApi {
                 () -> startPurge(request, request.findQueueId(), listener, stopSignal))
             : AdminApi.startQueueWrite(
                 request, queueId -> startPurge(request, queueId, listener, stopSignal));
+    String ticket = request.findQueryParameter("ticket");
     return purge
         .thenApply(count -> new Progress(count, null).formatReply())
-        .exceptionally(failure -> formatInterruptedPurge(failure, requireNonNull(progress.get())));
+        .exceptionallyCompose(
+            failure -> {
+              // The second step invalidates the ticket. Until then, a proxy's copy of this request
+              // may be the one that runs, and the caller must not learn of an end before it has.
+              boolean mayHaveRunningCopy =
+                  ticket != null
+                      && !ticket.isEmpty()
+                      && stepCount.get() < 2
+                      && isTransient(failure);
+              long delayMs =
+                  mayHaveRunningCopy ? PURGE_COPY_LIFETIME_MS - getElapsedMs(startNanos) : 0;
+              return ReplyDelay.delayReply(delayMs)
+                  .thenApply(
+                      unused -> formatInterruptedPurge(failure, requireNonNull(progress.get())));
+            });
+  }
+
+  /** Returns whether another copy of the request may have escaped {@code failure}. */
+  private static boolean isTransient(Throwable failure) {
+    return !(failure.getCause() instanceof TillerException exception)
+        || TRANSIENT_CODES.contains(exception.getCode());
+  }
+
+  private static long getElapsedMs(long startNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback only passes a cancellation on.
