@@ -157,6 +157,14 @@ class LeaseTest {
         .isEqualTo(LEASE_MS);
   }
 
+  @Test
+  void replacementOfTheDeadlineBeyondTheMaximumHoldChangesNothing() {
+    Renew.Builder renew = Renew.newBuilder().setLeaseMs(5 * LEASE_MS).setMayShorten(true);
+
+    assertThat(worker.renew(grant, renew).getFinalResponse().getRenew().getRemainingMs())
+        .isEqualTo(LEASE_MS);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void renewalShortensTheLeaseOnlyOnRequest(boolean mayShorten) {

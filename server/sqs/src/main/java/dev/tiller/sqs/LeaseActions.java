@@ -108,7 +108,7 @@ final class LeaseActions {
             remaining -> {
               if (remaining.compareTo(timeout) < 0) {
                 throw SqsError.INVALID_PARAMETER_VALUE.createException(
-                    "VisibilityTimeout is %d but the queue's max_hold_ms ends the lease in %d s",
+                    "VisibilityTimeout is %d, which exceeds the rest of the queue's max_hold_ms; the lease still ends in %d s",
                     timeoutS, remaining.toSeconds());
               }
               return JsonOutput.createObject();

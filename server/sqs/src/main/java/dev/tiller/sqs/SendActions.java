@@ -1,8 +1,10 @@
 package dev.tiller.sqs;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.spi.IdempotentMessage;
+import dev.tiller.client.proxy.spi.MessageRefusalException;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.SqsSettings;
@@ -88,8 +90,14 @@ final class SendActions {
           SendEntry.hashInvocation(invocationId, group.stream().map(PendingEntry::entry).toList());
       senders.add(settings -> sendGroup(group, invocationKey, settings));
     }
-    return lookup.thenAccept(
-        descriptor -> senders.forEach(sender -> sender.accept(descriptor.getSettings().getSqs())));
+    return lookup
+        .thenAccept(
+            descriptor ->
+                senders.forEach(sender -> sender.accept(descriptor.getSettings().getSqs())))
+        .exceptionally(
+            failure -> {
+              throw request.getCallOutcome(failure);
+            });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback passes each outcome on.
@@ -102,7 +110,7 @@ final class SendActions {
         messages.add(pending.entry().applySettings(settings, date, invocationKey, index));
         accepted.add(pending);
       } catch (SqsException refusal) {
-        pending.result().completeExceptionally(refusal);
+        pending.result().completeExceptionally(request.getCallOutcome(refusal));
       }
     }
     if (messages.isEmpty()) {
@@ -111,12 +119,17 @@ final class SendActions {
     ClientGroup.sendIdempotent(request.getClient(), messages)
         .whenComplete(
             (receipts, failure) -> {
+              MessageRefusalException refusal = SqsException.findMessageRefusal(failure);
+              Map<Integer, IdempotentReceipt> duplicates =
+                  refusal == null ? Map.of() : refusal.getDuplicatesByIndex();
               for (int index = 0; index < accepted.size(); index++) {
                 PendingEntry pending = accepted.get(index);
-                if (failure == null) {
-                  pending.result().complete(pending.entry().formatResult(receipts.get(index)));
+                IdempotentReceipt receipt =
+                    failure == null ? receipts.get(index) : duplicates.get(index);
+                if (receipt != null) {
+                  pending.result().complete(pending.entry().formatResult(receipt));
                 } else {
-                  pending.result().completeExceptionally(failure);
+                  pending.result().completeExceptionally(request.getCallOutcome(failure));
                 }
               }
             });

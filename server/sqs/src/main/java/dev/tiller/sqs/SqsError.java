@@ -70,6 +70,11 @@ enum SqsError {
         || this == OVER_LIMIT;
   }
 
+  /** Returns whether an earlier attempt of any action can have escaped this error. */
+  boolean isTransient() {
+    return status == 429 || status == 503 || this == INVALID_CLIENT_TOKEN_ID;
+  }
+
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   SqsException createException(String format, Object... arguments) {
     return new SqsException(this, format.formatted(arguments));

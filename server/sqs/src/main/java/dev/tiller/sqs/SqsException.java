@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.spi.DateConflictException;
+import dev.tiller.client.proxy.spi.MessageRefusalException;
 import dev.tiller.gateway.http.Problem;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +21,26 @@ final class SqsException extends RuntimeException {
 
   private final SqsError error;
 
+  /** The refusal is also true of the earlier attempts of the SDK's call. */
+  private final boolean coversEarlierAttempts;
+
   SqsException(SqsError error, String message) {
+    this(error, message, false);
+  }
+
+  private SqsException(SqsError error, String message, boolean coversEarlierAttempts) {
     super(message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)), null, false, false);
     this.error = error;
+    this.coversEarlierAttempts = coversEarlierAttempts;
+  }
+
+  /** Returns the error of a retry. An SDK reports only that, whatever its earlier attempts did. */
+  SqsException toRetryOutcome() {
+    return coversEarlierAttempts || error == SqsError.INTERNAL_FAILURE
+        ? this
+        : SqsError.INTERNAL_FAILURE.createException(
+            "an earlier attempt may have taken effect, and this one got %s: %s",
+            error.getQueryCode(), getMessage());
   }
 
   SqsError getError() {
@@ -37,6 +55,13 @@ final class SqsException extends RuntimeException {
   /** Converts any failure of an action. */
   static SqsException fromFailure(@Nullable Throwable failure) {
     return fromFailure(failure, Map.of());
+  }
+
+  /** Returns the cause if a shard has decided on each message of a send. */
+  static @Nullable MessageRefusalException findMessageRefusal(@Nullable Throwable failure) {
+    return failure == null || failure instanceof MessageRefusalException
+        ? (MessageRefusalException) failure
+        : findMessageRefusal(failure.getCause());
   }
 
   /** Gives the failures of {@code operation} the errors that its action has for their codes. */
@@ -61,7 +86,7 @@ final class SqsException extends RuntimeException {
         failure instanceof TillerException && failure.getCause() instanceof DateConflictException
             ? SqsError.REQUEST_SUPERSEDED
             : errors.getOrDefault(problem.code(), mapToError(problem));
-    return new SqsException(error, problem.detail());
+    return new SqsException(error, problem.detail(), findMessageRefusal(failure) != null);
   }
 
   private static SqsError mapToError(Problem problem) {

@@ -8,10 +8,13 @@ import io.vertx.core.http.HttpServerResponse;
 import java.util.Date;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The credentials, headers and errors of the AWS JSON 1.0 protocol. */
 final class SqsProtocol implements ForeignProtocol {
+  private static final Pattern READ_TARGET = Pattern.compile("AmazonSQS\\.(Get|List|Receive)");
+
   /** Tokens are stored hashed, so a signature cannot be verified, and the token itself is sent. */
   @Override
   public String readToken(HttpServerRequest request) {
@@ -33,10 +36,16 @@ final class SqsProtocol implements ForeignProtocol {
 
   @Override
   @SuppressWarnings("JavaUtilDate") // DateFormatter takes no Instant.
-  public Object formatFailure(HttpServerResponse response, @Nullable Throwable failure) {
+  public Object formatFailure(HttpServerRequest request, @Nullable Throwable failure) {
     SqsException exception = SqsException.fromFailure(failure);
+    if (exception.getError().isTransient()
+        && SqsRequest.isRetry(request.getHeader(SqsRequest.ATTEMPT_HEADER))
+        && !READ_TARGET.matcher(String.valueOf(request.getHeader("X-Amz-Target"))).lookingAt()) {
+      exception = exception.toRetryOutcome();
+    }
     SqsError error = exception.getError();
-    response
+    request
+        .response()
         .setStatusCode(error.getStatus())
         .putHeader(
             "x-amzn-query-error",

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One SQS request, with what its headers say about it. */
 record SqsRequest(ApiRequest http, Parameters parameters) {
@@ -27,6 +28,20 @@ record SqsRequest(ApiRequest http, Parameters parameters) {
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
   private static final Pattern CREDENTIAL_SCOPE =
       Pattern.compile("/[0-9]{8}/([a-z0-9-]{1,32})/sqs/aws4_request");
+
+  static final String ATTEMPT_HEADER = "amz-sdk-request";
+  private static final Pattern LATER_ATTEMPT = Pattern.compile("attempt=(?!1\\b)[1-9]");
+
+  /** Returns whether an SDK has made an earlier attempt, by the value of its attempt header. */
+  static boolean isRetry(@Nullable String attemptHeader) {
+    return attemptHeader != null && LATER_ATTEMPT.matcher(attemptHeader).find();
+  }
+
+  /** Converts a failure that an earlier attempt of this call may have escaped. */
+  SqsException getCallOutcome(Throwable failure) {
+    SqsException exception = SqsException.fromFailure(failure);
+    return isRetry(http.findHeader(ATTEMPT_HEADER)) ? exception.toRetryOutcome() : exception;
+  }
 
   TillerClient getClient() {
     return http.getClient();

@@ -2,6 +2,7 @@ package dev.tiller.client.internal.producer;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientCall;
@@ -10,6 +11,7 @@ import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.lease.GrantedMessage;
 import dev.tiller.client.internal.lowlevel.DestinationAdmission;
+import dev.tiller.client.proxy.spi.MessageRefusalException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.packed.MessageView;
@@ -20,7 +22,9 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.IdempotentResult;
 import dev.tiller.protocol.wire.Response;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +118,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
 
   @Override
   public void onFailure(Response response) {
+    results = List.of();
     requireNonNull(request).onResponse(response);
   }
 
@@ -135,7 +140,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
       // A refusal would claim that nothing was stored.
       onFailure(Failures.createResponse(FailureCode.OUTCOME_UNKNOWN, failure.getDetail()).build());
     } else {
-      onFailure(Response.newBuilder().setFailure(failure).build());
+      requireNonNull(request).onResponse(Response.newBuilder().setFailure(failure).build());
     }
   }
 
@@ -153,16 +158,35 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
     }
     ended = true;
     if (response.hasFailure()) {
-      operation.fail(Errors.toException(response.getFailure(), earlierOutcomeUnknown));
+      TillerException failure = Errors.toException(response.getFailure(), earlierOutcomeUnknown);
+      if (!results.isEmpty()
+          && (failure.getCode() == ErrorCode.OVERLOADED
+              || failure.getCode() == ErrorCode.QUOTA_EXCEEDED)) {
+        failure.initCause(new MessageRefusalException(collectDuplicates()));
+      }
+      operation.fail(failure);
       return;
     }
     List<IdempotentReceipt> receipts = new ArrayList<>(results.size());
     for (IdempotentResult result : results) {
-      receipts.add(
-          new IdempotentReceipt(
-              GrantedMessage.formatMessageId(result.getShardId(), result.getNumber()),
-              result.getDuplicate()));
+      receipts.add(createReceipt(result));
     }
     operation.complete(converter.apply(receipts));
+  }
+
+  private Map<Integer, IdempotentReceipt> collectDuplicates() {
+    Map<Integer, IdempotentReceipt> duplicatesByIndex = new HashMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index).getDuplicate()) {
+        duplicatesByIndex.put(index, createReceipt(results.get(index)));
+      }
+    }
+    return duplicatesByIndex;
+  }
+
+  private static IdempotentReceipt createReceipt(IdempotentResult result) {
+    return new IdempotentReceipt(
+        GrantedMessage.formatMessageId(result.getShardId(), result.getNumber()),
+        result.getDuplicate());
   }
 }

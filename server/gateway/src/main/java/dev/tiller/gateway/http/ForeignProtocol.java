@@ -13,8 +13,10 @@ public interface ForeignProtocol {
   /** Adds the headers of every response, with the content type of its JSON. */
   void addHeaders(HttpServerResponse response);
 
-  /** Sets the status and the headers of a failure, and returns the value to send as JSON. */
-  Object formatFailure(HttpServerResponse response, @Nullable Throwable failure);
+  /**
+   * Sets the status and the headers of a failure's response, and returns the value to send as JSON.
+   */
+  Object formatFailure(HttpServerRequest request, @Nullable Throwable failure);
 
   /** Returns the protocol of the request's route, or null for Tiller's own. */
   static @Nullable ForeignProtocol findProtocol(RoutingContext context) {

@@ -47,7 +47,7 @@ public final class Problems {
     }
     ForeignProtocol protocol = ForeignProtocol.findProtocol(context);
     if (protocol != null) {
-      Object document = protocol.formatFailure(context.response(), failure);
+      Object document = protocol.formatFailure(context.request(), failure);
       context.response().end(Buffer.buffer(JsonOutput.encodeValue(document)));
     } else {
       Problem problem = Problem.fromFailure(failure);

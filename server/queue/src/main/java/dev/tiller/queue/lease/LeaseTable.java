@@ -299,7 +299,8 @@ public final class LeaseTable {
 
   /**
    * Extends a lease and returns the time that is left. Without {@code mayShorten}, a deadline never
-   * moves backwards, so a delayed renewal cannot undo a later one.
+   * moves backwards, so a delayed renewal cannot undo a later one. With it, the deadline becomes
+   * exactly the requested one or stays as it is, because the caller reports any other as a refusal.
    */
   int renewLease(KeyEntry entry, Lease lease, int leaseMs, boolean mayShorten) {
     QueueSettings settings = getSettings(entry);
@@ -310,8 +311,10 @@ public final class LeaseTable {
     // The worker times its renewals by the grant, and does not know if lease_ms was lowered since.
     int defaultMs = Math.max(settings.getLeaseMs(), lease.getGrantedDurationMs());
     long requestedMs = nowMs + (leaseMs == 0 ? defaultMs : leaseMs);
-    long deadlineMs = Math.min(requestedMs, lease.grantedAtMs + settings.getMaxHoldMs());
-    if (deadlineMs > lease.getDeadlineMs() || (mayShorten && requestedMs < lease.getDeadlineMs())) {
+    long maxDeadlineMs =
+        Math.max(lease.getDeadlineMs(), lease.grantedAtMs + settings.getMaxHoldMs());
+    long deadlineMs = Math.min(requestedMs, maxDeadlineMs);
+    if (mayShorten ? deadlineMs == requestedMs : deadlineMs > lease.getDeadlineMs()) {
       editor.setLeaseDeadline(entry, deadlineMs);
     }
     return (int) Math.max(0, lease.getDeadlineMs() - nowMs);

@@ -1,0 +1,102 @@
+package dev.tiller.sqs;
+
+import static dev.tiller.sqs.RawCaller.callAction;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QuotaLimits;
+import dev.tiller.sqs.RawCaller.Reply;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.BatchResultErrorEntry;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchResponse;
+import software.amazon.awssdk.services.sqs.model.SendMessageBatchResultEntry;
+
+/** A request or entry that is reported as refused has had no effect. */
+class OutcomeTest {
+  private static final String ATTEMPT_HEADER = "amz-sdk-request";
+
+  @AutoClose
+  private final SqsClient sqs = TestBrokers.configureSdk(TestBrokers.getSharedEndpoint()).build();
+
+  @Test
+  void refusalOfARetriedSendThatAnEarlierAttemptMayHaveStoredIsUnknown() {
+    TestQueue queue = TestQueue.createStandard(sqs, "MaximumMessageSize", "1024");
+    String body =
+        "{'QueueUrl': '%s', 'MessageBody': '%s'}".formatted(queue.url(), "x".repeat(1025));
+
+    assertThat(callAction("SendMessage", body, ATTEMPT_HEADER, "attempt=1; max=3").status())
+        .isEqualTo(400);
+    Reply retry =
+        callAction("SendMessage", body, ATTEMPT_HEADER, "ttl=20270101T000000Z; attempt=2; max=3");
+    assertThat(retry.getErrorType()).isEqualTo("InternalFailure");
+    assertThat(retry.getMessage()).contains("MaximumMessageSize");
+  }
+
+  @Test
+  void transientRefusalOfARetriedWriteIsUnknown() {
+    TestQueue queue = TestQueue.createStandard(sqs);
+    String body = "{'QueueUrl': '%s'}".formatted(queue.url());
+    String date = RawCaller.formatDate(Instant.now().minusSeconds(20));
+
+    assertThat(
+            callAction("DeleteQueue", body, "X-Amz-Date", date, ATTEMPT_HEADER, "attempt=1")
+                .status())
+        .isEqualTo(503);
+    assertThat(
+            callAction("DeleteQueue", body, "X-Amz-Date", date, ATTEMPT_HEADER, "attempt=10")
+                .status())
+        .isEqualTo(500);
+  }
+
+  @Test
+  void duplicateSucceedsBesideAnEntryThatAQuotaRefuses() {
+    TestQueue queue = TestQueue.createFifo(sqs);
+    String messageId = queue.sendMessage("x".repeat(10_000), "group", "stored").messageId();
+    try (TillerClient client = TestBrokers.getSharedCluster().createClientBuilder().build()) {
+      client
+          .getAdminClient()
+          .getQuotaAdmin()
+          .setQuota(queue.name(), new QuotaLimits(1L, null, null))
+          .join();
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> sendBatch(queue, UUID.randomUUID().toString()).successful().isEmpty());
+
+    SendMessageBatchResponse reply = sendBatch(queue, "stored", "new");
+
+    assertThat(reply.successful())
+        .map(SendMessageBatchResultEntry::messageId)
+        .containsExactly(messageId);
+    assertThat(reply.failed()).map(BatchResultErrorEntry::id).containsExactly("new");
+    String body =
+        "{'QueueUrl': '%s', 'MessageBody': 'a', 'MessageGroupId': 'group', 'MessageDeduplicationId': 'new'}"
+            .formatted(queue.url());
+    assertThat(callAction("SendMessage", body, ATTEMPT_HEADER, "attempt=2").getErrorType())
+        .isEqualTo("OverLimit");
+  }
+
+  private SendMessageBatchResponse sendBatch(TestQueue queue, String... ids) {
+    List<SendMessageBatchRequestEntry> entries =
+        Stream.of(ids)
+            .map(
+                id ->
+                    SendMessageBatchRequestEntry.builder()
+                        .id(id)
+                        .messageBody(id)
+                        .messageGroupId("group")
+                        .messageDeduplicationId(id)
+                        .build())
+            .toList();
+    return sqs.sendMessageBatch(batch -> batch.queueUrl(queue.url()).entries(entries));
+  }
+}
