@@ -6,6 +6,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.QueueChanges;
 import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.shard.replica.SplitPoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,33 @@ class ShardMergeTest {
     }
     cluster.setLeader(absorber, absorber.voterIds.get(0));
     cluster.loop.advanceMs(2000);
+
+    assertThat(listShardIds()).isEqualTo(initialShardIds);
+  }
+
+  @Test
+  void splitInsideARunLeavesNoRetiredShardBehind() {
+    createAndDeleteWideQueues(1);
+    FakeShard first = cluster.shards.get(initialShardIds.size());
+    int leaderId = first.leaderId;
+    cluster.onShardRequest =
+        request -> {
+          if (request.getTransfer().getRetireShard().getRangeVersion() != 0) {
+            cluster.onShardRequest = unused -> {};
+            cluster.setLeader(first, 0);
+          }
+        };
+    cluster.loop.advanceMs(TARGET_MS);
+    assertThat(cluster.shards.values())
+        .anyMatch(shard -> shard.isRetired && shard.range.start() == first.range.end());
+
+    // The command of this split left the controller before the shard was chosen.
+    int childId = cluster.shards.size();
+    cluster.splitShard(first, childId, new SplitPoint.AtKeys(first.range.start() + 1));
+    cluster.setLeader(cluster.shards.get(childId), leaderId);
+    cluster.loop.advanceMs(2000);
+    cluster.setLeader(first, leaderId);
+    cluster.loop.advanceMs(TARGET_MS);
 
     assertThat(listShardIds()).isEqualTo(initialShardIds);
   }

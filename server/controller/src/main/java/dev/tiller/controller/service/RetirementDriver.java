@@ -7,7 +7,6 @@ import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.Retirement;
 import dev.tiller.controller.wire.ShardRecord;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.AbsorbShards;
 import dev.tiller.protocol.wire.Request;
@@ -16,10 +15,11 @@ import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +39,9 @@ final class RetirementDriver {
   private final MetadataBarrier barrier;
   private final EventLoop loop;
   private final MeterRegistry meters;
+
+  /** The shards whose decision is being requested, and the first of each run being absorbed. */
+  private final Set<Integer> pendingShardIds = new HashSet<>();
 
   RetirementDriver(
       MetadataStore store,
@@ -81,13 +84,21 @@ final class RetirementDriver {
     store.runWhenDurable(this::resumeRetirements);
   }
 
-  /** Sends the requests that the records call for. Call it once after they were loaded or added. */
+  /**
+   * Sends the requests that the records call for, and that are not under way. It considers all
+   * runs, because a split may have divided the one whose last decision has just arrived.
+   */
   void resumeRetirements() {
-    for (ShardRecord shard : List.copyOf(metadata.getShards())) {
-      if (isUndecided(shard)) {
-        sendRetireRequest(shard.getRoute(), 1);
-      } else if (shard.hasRetirement() && !getPredecessor(shard.getRoute()).hasRetirement()) {
-        absorbRunIfDecided(shard.getRoute());
+    for (List<ShardRecord> run : listRuns()) {
+      List<ShardRecord> undecided = run.stream().filter(RetirementDriver::isUndecided).toList();
+      for (ShardRecord shard : undecided) {
+        if (pendingShardIds.add(shard.getRoute().getShardId())) {
+          sendRetireRequest(shard.getRoute(), 1);
+        }
+      }
+      // A run is absorbed as a whole, so that its predecessor restarts its service only once.
+      if (undecided.isEmpty() && pendingShardIds.add(run.get(0).getRoute().getShardId())) {
+        sendAbsorbRequest(run, 1);
       }
     }
   }
@@ -106,40 +117,28 @@ final class RetirementDriver {
     ShardRecord.Builder shard = getShard(route).toBuilder();
     if (answer.hasFinalRow()) {
       shard.getRetirementBuilder().setFinalRow(answer.getFinalRow());
-      store.putShard(shard);
-      absorbRunIfDecided(route);
-      return;
+    } else {
+      shard.clearRetirement();
     }
-    store.putShard(shard.clearRetirement());
-    // The refusal may complete the run on either side.
-    absorbRunIfDecided(getPredecessor(route).getRoute());
-    absorbRunIfDecided(metadata.getShardAt(shard.getRoute().getEndKey()).getRoute());
+    store.putShard(shard);
+    pendingShardIds.remove(route.getShardId());
+    resumeRetirements();
   }
 
-  /** Returns the adjacent shards with a retirement that include {@code member}, in order. */
-  private List<ShardRecord> listRun(ShardRoute member) {
-    Deque<ShardRecord> run = new ArrayDeque<>();
-    for (ShardRecord shard = getShard(member);
-        shard.hasRetirement();
-        shard = getPredecessor(shard.getRoute())) {
-      run.addFirst(shard);
-    }
-    while (!run.isEmpty() && run.getLast().getRoute().getEndKey() < RouteKeys.END_KEY) {
-      ShardRecord next = metadata.getShardAt(run.getLast().getRoute().getEndKey());
-      if (!next.hasRetirement()) {
-        break;
+  /** Returns each maximal sequence of adjacent shards with a retirement, in order. */
+  private List<List<ShardRecord>> listRuns() {
+    List<List<ShardRecord>> runs = new ArrayList<>();
+    boolean isInRun = false;
+    for (ShardRecord shard : metadata.getShards()) {
+      if (shard.hasRetirement()) {
+        if (!isInRun) {
+          runs.add(new ArrayList<>());
+        }
+        runs.get(runs.size() - 1).add(shard);
       }
-      run.addLast(next);
+      isInRun = shard.hasRetirement();
     }
-    return List.copyOf(run);
-  }
-
-  /** A run is absorbed as a whole, so that its predecessor restarts its service only once. */
-  private void absorbRunIfDecided(ShardRoute member) {
-    List<ShardRecord> run = listRun(member);
-    if (!run.isEmpty() && run.stream().noneMatch(RetirementDriver::isUndecided)) {
-      sendAbsorbRequest(run, 1);
-    }
+    return runs;
   }
 
   private void sendAbsorbRequest(List<ShardRecord> run, int attempt) {
@@ -180,6 +179,7 @@ final class RetirementDriver {
       tombstone.getShardBuilder().getRouteBuilder().setShardId(shardId);
       store.deleteRecord(tombstone);
       operations.forgetShard(shardId);
+      pendingShardIds.remove(shardId);
     }
     ClusterRecord cluster = metadata.getCluster();
     int maxRetiredId = Math.max(cluster.getMaxRetiredShardId(), Collections.max(retiredIds));
