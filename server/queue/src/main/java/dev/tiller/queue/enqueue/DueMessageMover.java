@@ -29,7 +29,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
   private final UnindexedTimers unindexedTimers;
   private final MessageWriter writer;
 
-  /** The message rows that running steps have read. Beyond one page, a step takes one message. */
+  /** The message rows that running steps have chosen. Beyond one page, a step takes one message. */
   private long movingBytes;
 
   DueMessageMover(
@@ -56,12 +56,19 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       onFinished.accept(from);
     } else {
       RowKey to = DelayedRows.getIndexBound(runtime.getQueueRange(queueId), nowMs);
-      runtime.store.scan(
+      TableScan.scanReservedPage(
+          runtime,
           from,
           to,
-          runtime.sizes.pageRows(),
-          runtime.sizes.pageBytes(),
-          page -> onDuePage(page, to, onFinished));
+          1,
+          (page, reservation) ->
+              onDuePage(
+                  page,
+                  to,
+                  nextKey -> {
+                    reservation.release();
+                    onFinished.accept(nextKey);
+                  }));
     }
   }
 
@@ -110,12 +117,18 @@ final class DueMessageMover implements DelayTimers.DueHandler {
     long pageBytes = movingBytes - initialBytes;
     RowKey nextKey =
         rowCount < page.rows().size() ? page.rows().get(rowCount).key() : page.nextKey();
-    Runnable onCommitted =
-        () -> {
-          movingBytes -= pageBytes;
-          onMoved.accept(nextKey);
-        };
-    readRecords(messageKeys, records -> storeRecords(queue, messageKeys, records, onCommitted));
+    runtime.reserveMove(
+        pageBytes,
+        reservation -> {
+          Runnable onCommitted =
+              () -> {
+                reservation.release();
+                movingBytes -= pageBytes;
+                onMoved.accept(nextKey);
+              };
+          readRecords(
+              messageKeys, records -> storeRecords(queue, messageKeys, records, onCommitted));
+        });
   }
 
   /** The record of a cancelled timer may be null. */

@@ -6,6 +6,7 @@ import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -65,17 +66,18 @@ final class QueueStepRunner {
     submitStep(
         queueId,
         onFinished ->
-            runtime.store.scan(
+            TableScan.scanReservedPage(
+                runtime,
                 from,
                 RowKey.of(from.table(), runtime.getQueueRange(queueId).end()),
-                pageCount * runtime.sizes.pageRows(),
-                pageCount * runtime.sizes.pageBytes(),
-                page -> {
+                pageCount,
+                (page, reservation) -> {
                   DependentTask operation = new DependentTask();
                   QueueState queue = queues.acquireQueue(queueId, operation);
                   operation.start(
                       () -> {
                         handler.accept(queue, page);
+                        runtime.store.afterCommit(reservation::release);
                         runtime.store.afterCommit(onFinished);
                       });
                 }));

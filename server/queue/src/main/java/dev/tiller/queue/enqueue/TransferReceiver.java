@@ -18,6 +18,7 @@ import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of other shards, and stores each of their records exactly once. */
 public final class TransferReceiver {
+  /** The heap that a record's key needs while its transfer waits. */
+  private static final long PINNED_KEY_BYTES = 250;
+
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
   private final TransferSources sources;
@@ -82,10 +86,17 @@ public final class TransferReceiver {
     }
     TransferSources.Source source = sources.getSource(transfer.header().sourceStartKey());
     source.advanceCompletion(transfer.header().completedBelow());
-    if (!source.hasWaitingOperation() && runtime.batchGate.isOpen() && canStoreNow(records)) {
-      executeTransfer(call, transfer, records, source);
+    boolean isReady =
+        !source.hasWaitingOperation() && runtime.batchGate.isOpen() && canStoreNow(records);
+    Reservation reservation =
+        runtime.incomingTransferMemory.tryReserveBytes(
+            transfer.getSizeBytes() + (isReady ? 0 : PINNED_KEY_BYTES * records.size()));
+    if (reservation == null) {
+      call.fail(FailureCode.OVERLOADED, "the broker's memory for incoming transfers is full");
+    } else if (isReady) {
+      executeTransfer(call, transfer, records, source, reservation);
     } else {
-      executeAfterReads(call, transfer, source);
+      executeAfterReads(call, transfer, source, reservation);
     }
   }
 
@@ -126,7 +137,8 @@ public final class TransferReceiver {
     return true;
   }
 
-  private void executeAfterReads(Call call, TransferView transfer, TransferSources.Source source) {
+  private void executeAfterReads(
+      Call call, TransferView transfer, TransferSources.Source source, Reservation reservation) {
     DependentTask operation = new DependentTask(runtime.batchGate);
     source.appendOperation(operation);
     List<RecordView> records = new ArrayList<>(transfer.records());
@@ -143,8 +155,9 @@ public final class TransferReceiver {
           if (messages.stream().anyMatch(this::isQueueDeleted)) {
             // The redirected record may need other reads. The source repeats the transfer.
             call.fail(FailureCode.UNAVAILABLE, "a queue was deleted while its records waited");
+            reservation.release();
           } else {
-            executeTransfer(call, transfer, records, source);
+            executeTransfer(call, transfer, records, source, reservation);
           }
           pins.releaseKeys();
         });
@@ -152,7 +165,11 @@ public final class TransferReceiver {
 
   /** {@code records} are those of {@code transfer}, with any for a deleted queue redirected. */
   private void executeTransfer(
-      Call call, TransferView transfer, List<RecordView> records, TransferSources.Source source) {
+      Call call,
+      TransferView transfer,
+      List<RecordView> records,
+      TransferSources.Source source,
+      Reservation reservation) {
     TransferHeader header = transfer.header();
     long watermark = source.getMinWatermark(header);
     if (source.isFenced(header.sourceEpoch()) || sources.isObsolete(header.sourceEpoch())) {
@@ -168,8 +185,12 @@ public final class TransferReceiver {
           "afterPosition %d is above the watermark %d"
               .formatted(header.afterPosition(), watermark));
     } else if (!tryDeferTransfer(call, transfer, records, source)) {
+      reservation.resize(transfer.getSizeBytes());
+      runtime.store.afterCommit(reservation::release);
       runtime.respondAfterCommit(call, storeRecords(transfer, records, source));
+      return;
     }
+    reservation.release();
   }
 
   /** Answers {@code call} and returns true if a new record must wait for disk space. */

@@ -20,6 +20,7 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
@@ -232,18 +233,15 @@ public final class MessageSweeper implements ShardComponent {
     }
 
     private void scanKeyRows() {
-      TableScan.scanPage(
-          runtime,
-          requireNonNull(cursor),
-          runtime.getQueueRange(queueId).end(),
-          runtime.sizes.pageRows(),
-          this::onPage);
+      RowKey to = RowKey.of(Tables.KEY, runtime.getQueueRange(queueId).end());
+      TableScan.scanReservedPage(runtime, requireNonNull(cursor), to, 1, this::onPage);
     }
 
-    private void onPage(ScanResult page) {
+    private void onPage(ScanResult page, Reservation reservation) {
       pageStepCount = 0;
       pauseMs = 1L + page.rows().size() / IDLE_ROWS_PER_MS;
       if (runtime.catalog.isDeleted(queueId)) {
+        reservation.release();
         finishPage(null);
         return;
       }
@@ -251,6 +249,7 @@ public final class MessageSweeper implements ShardComponent {
           && !metadata.getRow().getHasMessageTtls()
           && !metadata.getRow().getHasTails()) {
         // An empty queue stays out of memory.
+        reservation.release();
         finishPage(page.nextKey());
         return;
       }
@@ -273,6 +272,7 @@ public final class MessageSweeper implements ShardComponent {
                 heads,
                 () -> {
                   entries.forEach(keys::releaseKey);
+                  reservation.release();
                   if (page.nextKey() == null) {
                     forgetExpiredTtls(queue);
                   }
@@ -303,21 +303,31 @@ public final class MessageSweeper implements ShardComponent {
         byteCount += head.maxCount * estimateMessageBytes(head.entry);
       }
       long stepBytes = byteCount;
-      staleMessages.resolveHeads(
-          step,
-          () -> {
-            Runnable next = () -> resolveHeads(heads, onFinished);
-            if (addChangedKeys(step, heads)) {
-              pauseMs = 0;
-              unpacedBytes += stepBytes;
-            }
-            if (unpacedBytes >= runtime.sizes.pageBytes()) {
-              unpacedBytes = 0;
-              runtime.store.afterCommit(next);
-            } else {
-              runtime.scheduleTask(0, next);
-            }
-          });
+      Runnable next = () -> resolveHeads(heads, onFinished);
+      runtime.reserveMove(
+          stepBytes,
+          reservation ->
+              staleMessages.resolveHeads(
+                  step,
+                  () -> {
+                    if (addChangedKeys(step, heads)) {
+                      pauseMs = 0;
+                      unpacedBytes += stepBytes;
+                      runtime.store.afterCommit(reservation::release);
+                    } else {
+                      reservation.release();
+                    }
+                    runPaced(next);
+                  }));
+    }
+
+    private void runPaced(Runnable next) {
+      if (unpacedBytes >= runtime.sizes.pageBytes()) {
+        unpacedBytes = 0;
+        runtime.store.afterCommit(next);
+      } else {
+        runtime.scheduleTask(0, next);
+      }
     }
 
     /** Adds the changed keys that have messages left, and returns whether any key has changed. */

@@ -73,12 +73,18 @@ public final class StateSweeper {
     // After this commit, reads see every change that preceded the tracking.
     runtime.store.afterCommit(
         () ->
-            TableScan.scanPage(
+            TableScan.scanReservedPage(
                 runtime,
                 from,
-                endKey,
-                runtime.sizes.pageRows(),
-                page -> sweep.inspectRows(page.rows(), () -> callback.accept(page.nextKey()))));
+                RowKey.of(from.table(), endKey),
+                1,
+                (page, reservation) ->
+                    sweep.inspectRows(
+                        page.rows(),
+                        () -> {
+                          reservation.release();
+                          callback.accept(page.nextKey());
+                        })));
   }
 
   /** Reads what it needs about the keys of one page, then changes them all in one task. */

@@ -159,6 +159,9 @@ public final class IdempotentSendHandler {
 
     private void releaseResources() {
       entries.forEach(records::releaseRecord);
+      if (expansion != null) {
+        expansion.releaseMemory();
+      }
       onReleased.run();
     }
 

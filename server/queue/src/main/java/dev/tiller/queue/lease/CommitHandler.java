@@ -82,9 +82,16 @@ public final class CommitHandler {
     KeyEntry entry = keys.acquireKey(commit.lease().routeKey(), commit.lease().key());
     if (canExecuteNow(entry, commit) && admission.tryAdmitCommit(entry, commit)) {
       executeCommit(call, entry, expansion);
+      releaseAfterCommit(expansion);
       keys.releaseKey(entry);
     } else {
       enqueueCommit(call, entry, commit, expansion);
+    }
+  }
+
+  private void releaseAfterCommit(@Nullable Expansion expansion) {
+    if (expansion != null) {
+      runtime.store.afterCommit(expansion::releaseMemory);
     }
   }
 
@@ -122,6 +129,7 @@ public final class CommitHandler {
                 if (!ShardRuntime.failIfRevoked(call)) {
                   executeCommit(call, entry, expansion);
                 }
+                releaseAfterCommit(expansion);
                 outputKeys.releaseKeys();
                 keys.releaseKey(entry);
               });

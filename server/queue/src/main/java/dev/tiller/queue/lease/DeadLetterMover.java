@@ -19,8 +19,8 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -32,8 +32,13 @@ import org.jspecify.annotations.Nullable;
  * move is atomic like a commit. Parking is its durable intent, so a new leader resumes it.
  */
 public final class DeadLetterMover implements ShardComponent {
-  /** Bounds the message bodies in memory. */
   private static final int MAX_CONCURRENT_MOVES = 16;
+
+  /** Further keys stay outside memory until a sweep finds them. */
+  private static final int MAX_WAITING_PAGES = 4;
+
+  /** From this part of the memory for leases on, only the keys of the next moves wait. */
+  private static final double MAX_USED_FRACTION = 0.75;
 
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
@@ -45,14 +50,16 @@ public final class DeadLetterMover implements ShardComponent {
   private final CoalescingTimer timer;
   private final ArrayDeque<KeyEntry> waitingKeys = new ArrayDeque<>();
 
-  /** They wait for the next tick without delaying the moves of other queues. */
-  private final List<KeyEntry> refusedKeys = new ArrayList<>();
-
   /**
-   * Queues with parked keys. One may get a dead-letter queue, or a stale catalog may learn of it.
+   * Queues with parked keys that the mover has not taken over. One may get a dead-letter queue, a
+   * stale catalog may learn of it, or it may have room again.
    */
   private final Set<QueueState> watchedQueues = new LinkedHashSet<>();
 
+  /** The queues that wait for a sweep. They take turns. */
+  private final Set<QueueState> unsweptQueues = new LinkedHashSet<>();
+
+  private boolean sweeping;
   private int moveCount;
 
   /** Creates a mover. */
@@ -73,12 +80,12 @@ public final class DeadLetterMover implements ShardComponent {
     timer = runtime.createTimer(this::startMoves);
   }
 
-  /** Takes over a parked key if its queue has a dead-letter queue. */
+  /** Takes over a parked key if it can be moved soon. */
   public void onKeyParked(KeyEntry entry) {
     if (entry.isAwaitingOperator()) {
       return;
     }
-    if (findSourceQueue(entry.queue) != null) {
+    if (waitingKeys.size() < getMaxWaitingCount() && canMoveKey(entry)) {
       keys.suspendKey(entry);
       waitingKeys.add(entry);
       timer.scheduleWithin(0);
@@ -87,50 +94,73 @@ public final class DeadLetterMover implements ShardComponent {
     }
   }
 
-  /** Takes over the parked keys of the queues that have got a dead-letter queue. */
+  /** Sweeps the watched queues that have a dead-letter queue. */
   @Override
   public void onTick() {
-    if (!refusedKeys.isEmpty()) {
-      waitingKeys.addAll(refusedKeys);
-      refusedKeys.clear();
-      timer.scheduleWithin(0);
-    }
+
     watchedQueues.removeIf(
         queue -> {
           boolean hasTarget = findSourceQueue(queue) != null;
           if (hasTarget) {
-            keys.reindexParkedKeys(queue);
+            unsweptQueues.add(queue);
           }
           return hasTarget || runtime.catalog.isDeleted(queue.queueId);
         });
+    if (!sweeping) {
+      sweepNextQueue();
+    }
+  }
+
+  private void sweepNextQueue() {
+    sweeping = !unsweptQueues.isEmpty();
+    if (sweeping) {
+      QueueState queue = unsweptQueues.iterator().next();
+      unsweptQueues.remove(queue);
+      keys.reindexParkedKeys(
+          queue, () -> 2 * waitingKeys.size() >= getMaxWaitingCount(), this::sweepNextQueue);
+    }
+  }
+
+  private int getMaxWaitingCount() {
+    return runtime.pinnedMemory.getUsedFraction() < MAX_USED_FRACTION
+        ? Math.max(MAX_CONCURRENT_MOVES, MAX_WAITING_PAGES * runtime.sizes.pageRows())
+        : MAX_CONCURRENT_MOVES;
   }
 
   private void startMoves() {
     while (moveCount < MAX_CONCURRENT_MOVES && !waitingKeys.isEmpty()) {
       KeyEntry entry = waitingKeys.remove();
-      if (entry.isParked() && isOutboxFull(entry)) {
-        refusedKeys.add(entry);
+      if (!canMoveKey(entry)) {
+        keys.resumeKey(entry);
         continue;
       }
       moveCount++;
-      int count = entry.isParked() ? 1 : 0;
-      reader.readMessages(entry, 0, count, messages -> moveMessage(entry, messages));
+      runtime.reserveMove(
+          entry.getMaxMessageBytes(),
+          reservation -> {
+            int count = entry.isParked() ? 1 : 0;
+            reader.readMessages(
+                entry, 0, count, messages -> moveMessage(entry, messages, reservation));
+          });
     }
   }
 
-  private boolean isOutboxFull(KeyEntry entry) {
-    QueueDescriptor source = outboxMemory.isNearlyFull() ? findSourceQueue(entry.queue) : null;
-    return source != null
-        && outboxMemory.isRefusingRecord(
-            entry.getRowKey(),
-            RouteKeys.ofHash(source.getSettings().getDeadLetterQueueId(), (int) entry.routeKey),
-            1);
+  /** Returns whether a key is parked, and its queue has a dead-letter queue with room for it. */
+  private boolean canMoveKey(KeyEntry entry) {
+    QueueDescriptor source = findSourceQueue(entry.queue);
+    if (source == null || !entry.isParked()) {
+      return false;
+    }
+    long routeKey =
+        RouteKeys.ofHash(source.getSettings().getDeadLetterQueueId(), (int) entry.routeKey);
+    return !growth.isOutOfSpace(routeKey)
+        && !outboxMemory.isRefusingRecord(entry.getRowKey(), routeKey, 1);
   }
 
-  private void moveMessage(KeyEntry entry, List<StoredMessage> messages) {
+  private void moveMessage(KeyEntry entry, List<StoredMessage> messages, Reservation reservation) {
     QueueDescriptor source = findSourceQueue(entry.queue);
-    if (source == null || messages.isEmpty()) {
-      finishMove(entry);
+    if (source == null || messages.isEmpty() || !canMoveKey(entry)) {
+      finishMove(entry, reservation);
       return;
     }
     OutgoingMessage original = messages.get(0).toOutgoingMessage(entry);
@@ -141,10 +171,7 @@ public final class DeadLetterMover implements ShardComponent {
             source,
             entry.getFailedAttempts(),
             entry.getLastError());
-    if (growth.isOutOfSpace(copy.getRouteKey())) {
-      runtime.scheduleTask(runtime.timing.tickMs(), () -> finishMove(entry));
-      return;
-    }
+
     long headSequence = entry.getHeadSequence();
     DependentTask operation = new DependentTask(runtime.batchGate);
     KeyPins pins = writer.pinKeysOfCopies(List.of(copy), operation);
@@ -162,14 +189,15 @@ public final class DeadLetterMover implements ShardComponent {
             runtime.metrics.deadLetteredMessages.increment();
           }
           pins.releaseKeys();
-          finishMove(entry);
+          finishMove(entry, reservation);
         });
   }
 
-  private void finishMove(KeyEntry entry) {
+  private void finishMove(KeyEntry entry, Reservation reservation) {
     keys.resumeKey(entry);
     runtime.store.afterCommit(
         () -> {
+          reservation.release();
           moveCount--;
           timer.scheduleWithin(0);
         });

@@ -9,10 +9,13 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.ScanResult;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One pass over the key rows of a range. It loads the keys that are leased, in backoff or parked,
@@ -23,41 +26,65 @@ final class KeySweep {
   /** Pauses grow with the read latency, so sweeps yield when a broker's readers are busy. */
   private static final int PAUSE_PER_READ_TIME = 2;
 
+  private static final long PAUSE_POLL_MS = 10;
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
   private final KeyRange range;
-  private long readStartedAtMs;
+  private final BooleanSupplier isPaused;
+  private final Runnable onFinished;
 
-  KeySweep(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, KeyRange range) {
+  /**
+   * Creates a sweep that reads no page while {@code isPaused}. It runs {@code onFinished} once the
+   * pass has ended and the changes that it caused have committed.
+   */
+  KeySweep(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      KeyRange range,
+      BooleanSupplier isPaused,
+      Runnable onFinished) {
+    this.isPaused = isPaused;
+    this.onFinished = onFinished;
     this.runtime = runtime;
     this.metadata = metadata;
     this.keys = keys;
     this.range = range;
   }
 
-  /**
-   * Runs {@code onFinished} once the pass has ended and the changes that it caused have committed.
-   */
-  void start(Runnable onFinished) {
-    readStartedAtMs = runtime.loop.getMonotonicMs();
-    TableScan.scanTable(runtime, Tables.KEY, range, this::onPage, onFinished);
+  void start() {
+    readPage(RowKey.of(Tables.KEY, range.start()));
   }
 
-  private void onPage(List<Row> rows, Runnable continuation) {
+  private void readPage(RowKey from) {
+    if (isPaused.getAsBoolean()) {
+      runtime.scheduleTask(PAUSE_POLL_MS, () -> readPage(from));
+      return;
+    }
+    long readStartedAtMs = runtime.loop.getMonotonicMs();
+    TableScan.scanReservedPage(
+        runtime,
+        from,
+        RowKey.of(Tables.KEY, range.end()),
+        1,
+        (page, reservation) -> onPage(page, reservation, readStartedAtMs));
+  }
+
+  private void onPage(ScanResult page, Reservation reservation, long readStartedAtMs) {
     long readMs = runtime.loop.getMonotonicMs() - readStartedAtMs;
     long pauseMs =
         runtime.pinnedMemory.isExhausted()
             ? runtime.timing.tickMs()
             : Longs.constrainToRange(PAUSE_PER_READ_TIME * readMs, 1, runtime.timing.tickMs());
-    Runnable readNextPage =
-        () -> {
-          readStartedAtMs = runtime.loop.getMonotonicMs();
-          continuation.run();
-        };
+    RowKey nextKey = page.nextKey();
     loadKeys(
-        rows.stream().filter(this::needsLoad).map(Row::key).toList(),
-        () -> runtime.scheduleTask(pauseMs, readNextPage));
+        page.rows().stream().filter(this::needsLoad).map(Row::key).toList(),
+        () -> {
+          reservation.release();
+          runtime.scheduleTask(pauseMs, nextKey == null ? onFinished : () -> readPage(nextKey));
+        });
   }
 
   private boolean needsLoad(Row row) {

@@ -19,6 +19,7 @@ import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,7 +228,9 @@ public final class KeyTable {
     // A new leader's first reads are left to its clients.
     runtime.scheduleTask(
         runtime.timing.tickMs(),
-        () -> new KeySweep(runtime, metadata, this, runtime.range).start(this::onTimersResumed));
+        () ->
+            new KeySweep(runtime, metadata, this, runtime.range, () -> false, this::onTimersResumed)
+                .start());
   }
 
   private void onTimersResumed() {
@@ -235,10 +238,13 @@ public final class KeyTable {
     timersResumed = true;
   }
 
-  /** Reports every parked key of a queue to the listener again, in the background. */
-  public void reindexParkedKeys(QueueState queue) {
+  /**
+   * Reports every parked key of a queue to the listener again, in the background, and then runs
+   * {@code onFinished}. No page is read while {@code isPaused}.
+   */
+  public void reindexParkedKeys(QueueState queue, BooleanSupplier isPaused, Runnable onFinished) {
     runtime.store.afterCommit(
-        () -> new KeySweep(runtime, metadata, this, queue.range).start(() -> {}));
+        () -> new KeySweep(runtime, metadata, this, queue.range, isPaused, onFinished).start());
   }
 
   /** Brings the key's timer, ready list entry and residency in line with its state. */

@@ -5,6 +5,7 @@ import dev.tiller.queue.ordering.TailPartition.PrefetchedRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,22 +88,33 @@ final class TailPrefetcher {
 
   private void startRead(Read read) {
     runningReadCount++;
+    runtime.tailReadMemory.reserveBytes(
+        reader.getMaxReadBytes(), reservation -> readRows(read, reservation));
+  }
+
+  private void readRows(Read read, Reservation reservation) {
     long position = getNextPosition(read.partition);
     if (position > read.partition.lastPosition) {
-      addRows(read, List.of());
+      loadKeys(read, List.of(), reservation);
     } else {
-      reader.readRows(read.partition, position, read.rowCount, rows -> loadKeys(read, rows));
+      reader.readRows(
+          read.partition, position, read.rowCount, rows -> loadKeys(read, rows, reservation));
     }
   }
 
-  private void loadKeys(Read read, List<TailRow> rows) {
+  private void loadKeys(Read read, List<TailRow> rows, Reservation reservation) {
     DependentTask loads = new DependentTask();
     List<PrefetchedRow> prefetchedRows = new ArrayList<>(rows.size());
     for (TailRow row : rows) {
       KeyEntry entry = keys.awaitKey(keys.acquireKey(row.getRouteKey(), row.getKey()), loads);
       prefetchedRows.add(new PrefetchedRow(row, row.readMessage(), entry));
     }
-    loads.start(() -> addRows(read, prefetchedRows));
+    reservation.resize(prefetchedRows.stream().mapToLong(PrefetchedRow::getHeapBytes).sum());
+    loads.start(
+        () -> {
+          reservation.release();
+          addRows(read, prefetchedRows);
+        });
   }
 
   private void addRows(Read read, List<PrefetchedRow> rows) {

@@ -2,6 +2,7 @@ package dev.tiller.queue.ordering;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tiller.protocol.Limits;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -24,6 +25,11 @@ public final class TailReader {
 
   public TailReader(ShardRuntime runtime) {
     this.runtime = runtime;
+  }
+
+  /** Returns about the most that one {@link #readRows} returns: a page ends after a whole row. */
+  public long getMaxReadBytes() {
+    return (long) runtime.sizes.pageBytes() + Limits.MAX_BODY_BYTES;
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -149,6 +150,10 @@ public final class TailTrimmer implements ShardComponent {
   }
 
   private void readNextPage() {
+    runtime.reserveMove(reader.getMaxReadBytes(), this::readReservedPage);
+  }
+
+  private void readReservedPage(Reservation reservation) {
     while (!waitingPartitions.isEmpty()) {
       TailPartition partition = waitingPartitions.keySet().iterator().next();
       QueueState queue = requireNonNull(waitingPartitions.remove(partition));
@@ -163,14 +168,18 @@ public final class TailTrimmer implements ShardComponent {
             partition,
             firstPosition,
             (int) (lastPosition + 1 - firstPosition),
-            rows -> loadKeys(queue, partition, rows));
+            rows -> loadKeys(queue, partition, rows, reservation));
         return;
       }
     }
+    reservation.release();
     copying = false;
   }
 
-  private void loadKeys(QueueState queue, TailPartition partition, List<TailRow> rows) {
+  private void loadKeys(
+      QueueState queue, TailPartition partition, List<TailRow> rows, Reservation reservation) {
+    reservation.resize(
+        rows.stream().mapToLong(row -> 2L * row.value().getLength() + KeyEntry.BASE_BYTES).sum());
     DependentTask operation = new DependentTask(runtime.batchGate);
     Map<TailRow, KeyEntry> owners = new LinkedHashMap<>();
     for (TailRow row : rows) {
@@ -181,7 +190,11 @@ public final class TailTrimmer implements ShardComponent {
         owners.put(row, keys.awaitKey(keys.acquireKey(row.getRouteKey(), row.getKey()), operation));
       }
     }
-    operation.start(() -> copyRows(queue, partition, owners));
+    operation.start(
+        () -> {
+          runtime.store.afterCommit(reservation::release);
+          copyRows(queue, partition, owners);
+        });
   }
 
   private void copyRows(QueueState queue, TailPartition partition, Map<TailRow, KeyEntry> owners) {

@@ -13,6 +13,8 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.WorkBudget;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -154,9 +156,52 @@ final class TransferStream {
     }
     long windowBytes = isProbing() ? 1 : runtime.sizes.maxWindowBytes();
     while (!paused && hasSendableRecord() && sentBytes < windowBytes) {
-      startTransfer();
+      long byteCount = estimateTransferBytes(getMaxTransferBytes());
+      Reservation reservation = runtime.outgoingTransferMemory.tryReserveBytes(byteCount);
+      if (reservation != null) {
+        startTransfer(reservation, Long.MAX_VALUE);
+      } else if (sentRecords.isEmpty()) {
+        awaitMemory();
+      } else {
+        // The next response continues the stream.
+        break;
+      }
     }
     endFinishedDeferrals();
+  }
+
+  /** Waits for a small transfer if the first record allows, which no large one can delay. */
+  private void awaitMemory() {
+    paused = true;
+    int expectedGeneration = generation;
+    runtime.outgoingTransferMemory.reserveBytes(
+        estimateTransferBytes(Math.min(WorkBudget.MAX_SMALL_BYTES, getMaxTransferBytes())),
+        reservation -> {
+          if (generation != expectedGeneration) {
+            reservation.release();
+          } else if (hasSendableRecord()) {
+            paused = false;
+            startTransfer(reservation, reservation.getByteCount());
+          } else {
+            reservation.release();
+            resumeStream();
+          }
+        });
+  }
+
+  private long estimateTransferBytes(long maxBytes) {
+    return Math.max(unsentRecords.getFirst().getRowBytes(), Math.min(unsentBytes, maxBytes));
+  }
+
+  /** A destination takes or defers a transfer as a whole. */
+  private long getMaxTransferBytes() {
+    return isDeferred() || runtime.store.isDiskFull()
+        ? Math.min(MAX_LOW_RESERVE_BYTES, runtime.sizes.maxTransferBytes())
+        : runtime.sizes.maxTransferBytes();
+  }
+
+  private boolean isDeferred() {
+    return blockingQueueId != 0 || !deferredRecords.isEmpty();
   }
 
   private void endFinishedDeferrals() {
@@ -202,11 +247,14 @@ final class TransferStream {
     return record.group.state == OutputGroup.State.PREPARED && record.previousInGroup != null;
   }
 
-  private void startTransfer() {
+  /** Takes no further record that would make the transfer exceed {@code limitBytes}. */
+  private void startTransfer(Reservation reservation, long limitBytes) {
     long afterPosition = sentRecords.isEmpty() ? 0 : sentRecords.getLast().position;
     issuerEndPosition =
         outbox.getIssuers().findIssuerEndPosition(unsentRecords.getFirst().position);
-    List<OutboxRecord> records = takeUnsentRecords();
+    long earlierBytes = sentBytes;
+    List<OutboxRecord> records = takeUnsentRecords(limitBytes);
+    reservation.resize(sentBytes - earlierBytes);
     DependentTask operation = new DependentTask();
     // A row is gone only if a stream that replaced this one has transferred it.
     SharedBuffer[] contents = outbox.getRows().readContents(records, operation);
@@ -214,25 +262,28 @@ final class TransferStream {
     operation.start(
         () -> {
           if (generation == expectedGeneration) {
-            sendTransfer(afterPosition, records, contents);
+            sendTransfer(afterPosition, records, contents, reservation);
             resumeStream();
+          } else {
+            reservation.release();
           }
         });
     paused = !operation.isFinished();
   }
 
-  private List<OutboxRecord> takeUnsentRecords() {
+  private List<OutboxRecord> takeUnsentRecords(long limitBytes) {
     List<OutboxRecord> records = new ArrayList<>();
     long byteCount = 0;
-    // A destination takes or defers a transfer as a whole.
-    boolean isDeferred = blockingQueueId != 0 || !deferredRecords.isEmpty();
-    long maxBytes =
-        isDeferred || runtime.store.isDiskFull()
-            ? Math.min(MAX_LOW_RESERVE_BYTES, runtime.sizes.maxTransferBytes())
-            : runtime.sizes.maxTransferBytes();
+    boolean isDeferred = isDeferred();
+    long maxBytes = getMaxTransferBytes();
     int groupStartIndex = 0;
     OutputGroup group = unsentRecords.getFirst().group;
-    while (hasSendableRecord() && (byteCount < maxBytes || isInsidePreparedGroup())) {
+    while (hasSendableRecord()) {
+      boolean isFull =
+          byteCount >= maxBytes || byteCount + unsentRecords.getFirst().getRowBytes() > limitBytes;
+      if (isFull && !records.isEmpty() && !isInsidePreparedGroup()) {
+        break;
+      }
       if (unsentRecords.getFirst().group != group) {
         // The rest of a divided commit must not be deferred together with a later commit.
         if (isDeferred && records.size() - groupStartIndex < group.atomicCount) {
@@ -252,7 +303,10 @@ final class TransferStream {
   }
 
   private void sendTransfer(
-      long afterPosition, List<OutboxRecord> records, SharedBuffer[] contents) {
+      long afterPosition,
+      List<OutboxRecord> records,
+      SharedBuffer[] contents,
+      Reservation reservation) {
     boolean hasSends = false;
     for (OutboxRecord record : records) {
       hasSends |= record.group.atomicCount == 0;
@@ -278,6 +332,7 @@ final class TransferStream {
         destination.getStartKey(),
         transfer,
         response -> {
+          reservation.release();
           if (generation != expectedGeneration) {
             return;
           }

@@ -62,13 +62,15 @@ public final class SendHandler {
     this.topics = topics;
   }
 
-  /** Handles a {@link SendView}, and runs {@code onReleased} once its messages have left memory. */
-  public void onSend(Call call, boolean throttled, Runnable onReleased) {
+  /**
+   * Handles a {@link SendView}, and runs {@code onSendReleased} once its messages have left memory.
+   */
+  public void onSend(Call call, boolean throttled, Runnable onSendReleased) {
     SendView send = call.getSend();
     Failure failure = checkRequest(call, send);
     if (failure != null) {
       call.fail(failure);
-      onReleased.run();
+      onSendReleased.run();
       return;
     }
     RowKey sessionKey = Session.getRowKey(send.session());
@@ -76,6 +78,13 @@ public final class SendHandler {
     DepthReservation reservation = admission.createReservation(send.messages());
     Expansion expansion = topics.expandMessages(send.messages(), 0);
     List<MessageView> messages = expansion == null ? send.messages() : expansion.getMessages();
+    Runnable onReleased =
+        expansion == null
+            ? onSendReleased
+            : () -> {
+              expansion.releaseMemory();
+              onSendReleased.run();
+            };
     if (readySession != null
         && reservation == null
         && runtime.batchGate.isOpen()

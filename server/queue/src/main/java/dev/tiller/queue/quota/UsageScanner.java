@@ -113,12 +113,13 @@ final class UsageScanner {
       RowKey cursor,
       List<QueueUsage.Change> changes) {
     long startNanos = runtime.loop.getMonotonicNanos();
-    TableScan.scanPage(
+    TableScan.scanReservedPage(
         runtime,
         cursor,
-        runtime.getQueueRange(usage.queueId).end(),
-        runtime.sizes.pageRows(),
-        page -> {
+        RowKey.of(cursor.table(), runtime.getQueueRange(usage.queueId).end()),
+        1,
+        (page, reservation) -> {
+          reservation.release();
           usage.concurrentChanges = null;
           if (usage.scanCursor == cursor) {
             scans.remove();

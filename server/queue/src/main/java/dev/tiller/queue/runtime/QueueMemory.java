@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param deliveries runs from the start of their reads until they are written to the connection
  * @param sessions cached producer sessions
  * @param subscriptions the subscriptions of workers, in addition to the other uses
+ * @param work the work in progress, in addition to the other uses
  * @param stateCache this loop's own cache
  * @param stateFilter this loop's own filter
  * @param idempotencyFilter this loop's own filter; once used, they take half of {@code sessions}
@@ -28,6 +29,7 @@ public record QueueMemory(
     MemoryBudget deliveries,
     MemoryBudget sessions,
     MemoryPool subscriptions,
+    WorkBudgets work,
     StateCache stateCache,
     RowFilter stateFilter,
     RowFilter idempotencyFilter) {
@@ -67,6 +69,7 @@ public record QueueMemory(
     MemoryBudget sends = new MemoryBudget(getSendBytes(totalBytes));
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
+    WorkBudgets work = WorkBudgets.createForTotal(totalBytes);
     long cacheBytes = totalBytes * 17 / 100 / loopCount;
     long filterBytes = totalBytes / 100 / loopCount;
     return Stream.generate(() -> new StateCache(cacheBytes))
@@ -82,6 +85,7 @@ public record QueueMemory(
                     deliveries,
                     sessions,
                     subscriptions,
+                    work,
                     cache,
                     new RowFilter(filterBytes, null),
                     new RowFilter(2 * filterBytes, sessions.openAccount())))

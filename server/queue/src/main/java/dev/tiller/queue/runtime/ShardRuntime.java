@@ -27,6 +27,7 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,14 @@ public final class ShardRuntime {
   public final MemoryBudget.Account sendMemory;
   public final MemoryBudget.Account deliveryMemory;
   public final MemoryBudget.Account sessionMemory;
+  public final WorkBudget.Account pageMemory;
+
+  public final WorkBudget.Account tailReadMemory;
+  public final WorkBudget.Account outgoingTransferMemory;
+  public final WorkBudget.Account incomingTransferMemory;
+  public final WorkBudget.Account copyMemory;
   public final MemoryPool subscriptionPool;
+  private final WorkBudget.Account moveMemory;
   private final List<Runnable> stopActions = new ArrayList<>();
   private boolean stopped;
 
@@ -93,6 +101,12 @@ public final class ShardRuntime {
     sendMemory = openAccount(memory.sends());
     deliveryMemory = openAccount(memory.deliveries());
     sessionMemory = openAccount(memory.sessions());
+    pageMemory = openAccount(memory.work().pages());
+    moveMemory = openAccount(memory.work().moves());
+    tailReadMemory = openAccount(memory.work().tailReads());
+    outgoingTransferMemory = openAccount(memory.work().outgoingTransfers());
+    incomingTransferMemory = openAccount(memory.work().incomingTransfers());
+    copyMemory = openAccount(memory.work().copies());
     subscriptionPool = memory.subscriptions();
   }
 
@@ -112,6 +126,14 @@ public final class ShardRuntime {
             task.run();
           }
         });
+  }
+
+  /**
+   * Passes the memory for moving stored messages of {@code messageBytes} to {@code task}, possibly
+   * inline. A message is in memory as its row, as its parsed form and as its copy.
+   */
+  public void reserveMove(long messageBytes, Consumer<WorkBudget.Reservation> task) {
+    moveMemory.reserveBytes(3 * messageBytes, task);
   }
 
   /** Runs {@code next} once the log, and a full disk, allow more than {@code copiedBytes}. */
@@ -281,6 +303,12 @@ public final class ShardRuntime {
     stopped = true;
     stopActions.forEach(Runnable::run);
     stopActions.clear();
+  }
+
+  private WorkBudget.Account openAccount(WorkBudget budget) {
+    WorkBudget.Account account = budget.openAccount(loop);
+    addStopAction(account::close);
+    return account;
   }
 
   private MemoryBudget.Account openAccount(MemoryBudget budget) {

@@ -1,10 +1,12 @@
 package dev.tiller.queue.runtime;
 
+import dev.tiller.protocol.Limits;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Reads a range of rows page by page. The handler decides when the next page is read. */
@@ -14,6 +16,12 @@ public final class TableScan {
     /** Processes {@code rows}, and runs {@code continuation} now or later. */
     void onPage(List<Row> rows, Runnable continuation);
   }
+
+  /** The heap of a row beyond its bytes: its objects, and the entry of a key that it loads. */
+  private static final int ROW_OVERHEAD_BYTES = 400;
+
+  /** A key's row has an error of up to three bytes per character. */
+  private static final int MAX_KEY_ROW_BYTES = Limits.MAX_KEY_BYTES + 4096;
 
   private TableScan() {}
 
@@ -47,6 +55,47 @@ public final class TableScan {
       keys.forEach(runtime.store::delete);
       runtime.store.afterCommit(continuation);
     }
+  }
+
+  /**
+   * Reads {@code pageCount} pages of rows at once for background work, when the broker's budget has
+   * room. {@code callback} must release the reservation when it no longer needs the rows.
+   */
+  public static void scanReservedPage(
+      ShardRuntime runtime,
+      RowKey from,
+      RowKey to,
+      int pageCount,
+      BiConsumer<ScanResult, WorkBudget.Reservation> callback) {
+    int maxRows = pageCount * runtime.sizes.pageRows();
+    int maxBytes = pageCount * runtime.sizes.pageBytes();
+    long rowBytes = getMaxRowBytes(from.table());
+    runtime.pageMemory.reserveBytes(
+        Math.min(maxRows * rowBytes, maxBytes + rowBytes),
+        reservation ->
+            runtime.store.scan(
+                from,
+                to,
+                maxRows,
+                maxBytes,
+                page -> {
+                  reservation.resize(page.rows().stream().mapToLong(TableScan::measureRow).sum());
+                  callback.accept(page, reservation);
+                }));
+  }
+
+  private static long getMaxRowBytes(int table) {
+    return (long) ROW_OVERHEAD_BYTES
+        + switch (table) {
+          case Tables.DELAY_INDEX -> Limits.MAX_KEY_BYTES;
+          case Tables.KEY -> MAX_KEY_ROW_BYTES;
+          case Tables.STATE -> Limits.MAX_STATE_BYTES;
+          default -> Limits.MAX_BODY_BYTES;
+        };
+  }
+
+  private static long measureRow(Row row) {
+    return (long) ROW_OVERHEAD_BYTES + row.key().suffix().size() + row.value().size();
   }
 
   /** Reads one page of at most {@code maxRows} rows. */

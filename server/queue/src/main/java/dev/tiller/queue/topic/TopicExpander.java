@@ -16,7 +16,12 @@ import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.flow.ShardFlows;
 import dev.tiller.queue.ordering.LoadSampler;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import dev.tiller.shard.RowKey;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -39,9 +44,6 @@ public final class TopicExpander {
   private static final long MIN_COPY_LIMIT_BYTES = 24 << 20;
 
   private static final long MAX_COPY_LIMIT_BYTES = 104 << 20;
-
-  /** The copies of a smaller request are not charged to the memory for sends. */
-  private static final long MIN_CHARGED_BYTES = 1 << 20;
 
   private final ShardRuntime runtime;
   private final MessageWriter writer;
@@ -67,7 +69,8 @@ public final class TopicExpander {
   }
 
   /**
-   * Chooses the subscriptions, or returns null if no message names a topic that is known here.
+   * Chooses the subscriptions, or returns null if no message names a topic that is known here. The
+   * caller must end the result with {@link Expansion#releaseMemory}.
    *
    * @param ownerKeyBytes the size of a commit's key, which each of its outbox rows repeats, or 0
    */
@@ -90,6 +93,30 @@ public final class TopicExpander {
     return runtime.catalog.isDeleted(RouteKeys.getQueueId(message.routeKey()));
   }
 
+  /** Returns the queues that get a message, and caches those of a topic without filters. */
+  private IntList listSubscribers(
+      MessageView message, QueueDescriptor topic, Int2ObjectMap<IntList> unfilteredTopics) {
+    IntList queueIds = unfilteredTopics.get(topic.getQueueId());
+    if (queueIds != null) {
+      return queueIds;
+    }
+    queueIds = new IntArrayList();
+    List<Header> headers = null;
+    for (TopicSubscription subscription : topic.getTopic().getSubscriptionsList()) {
+      if (headers == null && subscription.getHeaderEqualsCount() > 0) {
+        headers = message.content().copyHeaders();
+      }
+      if ((headers == null || headers.containsAll(subscription.getHeaderEqualsList()))
+          && !runtime.catalog.isDeleted(subscription.getQueueId())) {
+        queueIds.add(subscription.getQueueId());
+      }
+    }
+    if (headers == null) {
+      unfilteredTopics.put(topic.getQueueId(), queueIds);
+    }
+    return queueIds;
+  }
+
   /** What the messages of one request become. Indexes refer to those original messages. */
   public final class Expansion {
     private final List<MessageView> originals;
@@ -100,49 +127,73 @@ public final class TopicExpander {
 
     private final BitSet topicIndexes = new BitSet();
     private long sizeBytes;
-    private boolean charged;
+    private int resultCount;
+
+    /** Null if the request is too large or the budget is full. It then has no results. */
+    private final @Nullable Reservation reservation;
 
     private Expansion(List<MessageView> originals, int ownerKeyBytes) {
       this.originals = originals;
       offsets = new int[originals.size() + 1];
+      // The catalog can change at any moment, so the copies follow the lists that were counted.
+      List<IntList> destinations = chooseDestinations(ownerKeyBytes);
+      reservation = isTooLarge() ? null : runtime.copyMemory.tryReserveBytes(sizeBytes);
+      for (int index = 0; reservation != null && index < originals.size(); index++) {
+        addResults(index, destinations.get(index));
+      }
+    }
+
+    /** Returns each message's queues, and counts the results without creating them. */
+    private List<IntList> chooseDestinations(int ownerKeyBytes) {
+      List<IntList> destinations = new ArrayList<>(originals.size());
+      Int2ObjectMap<IntList> unfilteredTopics = new Int2ObjectOpenHashMap<>();
       for (int index = 0; index < originals.size(); index++) {
         MessageView message = originals.get(index);
         QueueDescriptor topic = findTopic(message);
         topicIndexes.set(index, topic != null);
-        if (topic == null) {
-          results.add(message);
-        } else if (!isTooLarge()) {
-          addCopies(message, topic.getTopic().getSubscriptionsList());
+        IntList queueIds = IntList.of(RouteKeys.getQueueId(message.routeKey()));
+        if (topic != null) {
+          queueIds =
+              isTooLarge() ? IntList.of() : listSubscribers(message, topic, unfilteredTopics);
         }
-        offsets[index + 1] = results.size();
+        destinations.add(queueIds);
+        offsets[index + 1] = offsets[index] + queueIds.size();
+        resultCount += queueIds.size();
         // A key is also in its own row, or in both rows of a delayed message.
         long rowBytes =
             message.getSizeBytes()
                 + 2L * message.key().getLength()
                 + ownerKeyBytes
                 + ROW_OVERHEAD_BYTES;
-        sizeBytes += rowBytes * countCopies(index);
+        sizeBytes += rowBytes * queueIds.size();
       }
+      return destinations;
     }
 
-    private void addCopies(MessageView message, List<TopicSubscription> subscriptions) {
-      List<Header> headers = null;
-      for (TopicSubscription subscription : subscriptions) {
-        if (headers == null && subscription.getHeaderEqualsCount() > 0) {
-          headers = message.content().copyHeaders();
-        }
-        if ((headers == null || headers.containsAll(subscription.getHeaderEqualsList()))
-            && !runtime.catalog.isDeleted(subscription.getQueueId())) {
-          // A key has the same hash in every queue.
-          results.add(
-              message.withRouteKey(
-                  RouteKeys.ofHash(subscription.getQueueId(), (int) message.routeKey())));
-        }
+    private void addResults(int index, IntList queueIds) {
+      MessageView message = originals.get(index);
+      if (!isTopic(index)) {
+        results.add(message);
+        return;
+      }
+      for (int position = 0; position < queueIds.size(); position++) {
+        // A key has the same hash in every queue.
+        results.add(
+            message.withRouteKey(
+                RouteKeys.ofHash(queueIds.getInt(position), (int) message.routeKey())));
       }
     }
 
     private boolean isTooLarge() {
-      return results.size() > Topics.MAX_COPIES_PER_REQUEST || sizeBytes > maxCopyBytes;
+      return resultCount > Topics.MAX_COPIES_PER_REQUEST || sizeBytes > maxCopyBytes;
+    }
+
+    /** Ends the expansion. Call it once the batch that may have its copies has committed. */
+    public void releaseMemory() {
+      results.clear();
+      if (reservation != null) {
+        reservation.release();
+      }
     }
 
     /** Returns whether the message at {@code index} has been replaced by its copies. */
@@ -150,9 +201,9 @@ public final class TopicExpander {
       return topicIndexes.get(index);
     }
 
-    /** Returns the messages whose keys the request needs. One that is too large needs none. */
+    /** Returns the messages whose keys the request needs. One that will be refused needs none. */
     public List<MessageView> getMessages() {
-      return isTooLarge() ? List.of() : results;
+      return results;
     }
 
     /**
@@ -168,9 +219,9 @@ public final class TopicExpander {
           : null;
     }
 
-    /** Returns whether large copies must wait until those of other requests have committed. */
+    /** Returns whether the request must be repeated when the copies of others have committed. */
     public boolean isMemoryFull() {
-      return sizeBytes >= MIN_CHARGED_BYTES && !charged && !runtime.sendMemory.fitsInShare(0, 0);
+      return reservation == null;
     }
 
     /** Returns why the copies of a sent message cannot be stored now, or null. */
@@ -247,11 +298,7 @@ public final class TopicExpander {
     }
 
     private void recordCopies(int firstIndex, int endIndex) {
-      if (sizeBytes >= MIN_CHARGED_BYTES && !charged) {
-        charged = true;
-        runtime.sendMemory.addBytes(sizeBytes);
-        runtime.store.afterCommit(() -> runtime.sendMemory.releaseBytes(sizeBytes));
-      }
+
       int copyCount = 0;
       for (int index = firstIndex; index < endIndex; index++) {
         if (isTopic(index) && countCopies(index) == 0) {

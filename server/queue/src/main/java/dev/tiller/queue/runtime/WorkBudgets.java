@@ -1,0 +1,41 @@
+package dev.tiller.queue.runtime;
+
+/**
+ * A broker's budgets for work in progress. Work that holds a page may wait for a move. No other
+ * holder waits for a budget, so they cannot deadlock.
+ *
+ * @param pages the rows that a background scan has read, until it has processed them
+ * @param moves the messages that are due, expire or become dead letters, until their batch commits
+ * @param tailReads the rows of tails from the start of their read until they count as prefetched
+ * @param outgoingTransfers transfers from the start of their read until their response
+ * @param incomingTransfers transfers from their arrival until their response
+ * @param copies the copies of a topic's messages, until their batch commits
+ */
+public record WorkBudgets(
+    WorkBudget pages,
+    WorkBudget moves,
+    WorkBudget tailReads,
+    WorkBudget outgoingTransfers,
+    WorkBudget incomingTransfers,
+    WorkBudget copies) {
+
+  private static final long MIN_LIMIT_BYTES = 4 * WorkBudget.MAX_SMALL_BYTES;
+
+  /** A refusal delays its whole stream, so a few transfers of the default size always fit. */
+  private static final long MIN_INCOMING_BYTES = 16 << 20;
+
+  /** Sizes the budgets for a broker whose queues have {@code totalBytes}. */
+  static WorkBudgets createForTotal(long totalBytes) {
+    return new WorkBudgets(
+        createBudget(totalBytes, 4),
+        createBudget(totalBytes, 6),
+        createBudget(totalBytes, 6),
+        createBudget(totalBytes, 6),
+        new WorkBudget(Math.max(MIN_INCOMING_BYTES, totalBytes * 10 / 100)),
+        createBudget(totalBytes, 12));
+  }
+
+  private static WorkBudget createBudget(long totalBytes, int percent) {
+    return new WorkBudget(Math.max(MIN_LIMIT_BYTES, totalBytes * percent / 100));
+  }
+}
