@@ -122,7 +122,7 @@ final class QueueShard implements KeyListener {
     states = new KeyStates(runtime, keys);
     editor = new KeyEditor(runtime, metadata, keys, states, loadSampler);
 
-    tailAdmitter = new TailAdmitter(runtime, metadata, keys, states, editor.getTails(), this);
+    tailAdmitter = new TailAdmitter(runtime, keys, states, editor.getTails(), this);
     tailTrimmer = new TailTrimmer(runtime, keys, editor.getTails());
     outbox = new Outbox(runtime, metadata);
     sources = new TransferSources(runtime, metadata);

@@ -2,6 +2,8 @@ package dev.tiller.queue;
 
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
+import static dev.tiller.queue.TestCluster.TRACKING;
+import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,8 +18,10 @@ import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.KeyStatus;
 import dev.tiller.protocol.wire.ListKeys;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.PeekMessages;
 import dev.tiller.protocol.wire.PurgeQueue;
+import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
@@ -31,12 +35,14 @@ import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages that wait in a queue's tail, and every operation that must see them. */
 class TailTest {
@@ -433,6 +439,90 @@ class TailTest {
 
     assertThat(countMessages()).isZero();
     assertNoMessageRows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryNeverHasKeyRowsForMoreThanAFewPagesOfTheTail(boolean diskFull) {
+    cluster.sendToKeys(DISPATCH, "k", KEY_COUNT, 0);
+    cluster.loop.advanceMs(20_000);
+    shard.store.setDiskFull(diskFull);
+    LongSummaryStatistics keyRowCounts = new LongSummaryStatistics();
+    shard.store.setOnBatchCommitted(batch -> keyRowCounts.accept(shard.countRows(Tables.KEY)));
+
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMessageTtlMs(10_000));
+    cluster.loop.advanceMs(20_000);
+
+    assertThat(countMessages()).isZero();
+    assertThat(keyRowCounts.getMax()).isLessThan(10);
+  }
+
+  @Test
+  void messageWithAShortTtlGivesEarlierOnesNoKeyRowsWhileTheDiskIsFull() {
+    cluster.sendToKeys(DISPATCH, "k", KEY_COUNT, 0);
+    OutgoingMessage.Builder message = createMessage(DISPATCH, "short", "").toBuilder();
+    message.getOptionsBuilder().setTtlMs(1000);
+    cluster.openProducer(DISPATCH).send(1, message.build());
+    shard.store.setDiskFull(true);
+
+    cluster.loop.advanceMs(10_000);
+    assertThat(shard.countRows(Tables.KEY)).isEqualTo(TINY_SIZES.maxReadyKeys());
+
+    shard.store.setDiskFull(false);
+    cluster.loop.advanceMs(10_000);
+    assertThat(countMessages()).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void stepOfARedriveAdmitsOnlyTheMessagesThatItMoves() {
+    cluster.sendToKeys(DISPATCH, "k", KEY_COUNT, 0);
+
+    ShardAdminResponse response = runRedriveStep(openRedrive());
+
+    assertThat(response.getRedriveProgress().getMovedCount()).isEqualTo(TINY_SIZES.pageRows());
+    assertThat(shard.countRows(Tables.KEY)).isEqualTo(TINY_SIZES.maxReadyKeys());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevel.V4, FeatureLevel.V5})
+  void redriveOfATailMovesNoMessageThatReturnsAfterASplit(int level) {
+    cluster.catalog.featureLevel = level;
+    cluster.sendToKeys(DISPATCH, "k", 40, 0);
+    ShardAdminResponse response = runRedriveStep(openRedrive());
+    long movedCount = response.getRedriveProgress().getMovedCount();
+    for (int step = 0; step < 8; step++) {
+      response = runRedriveStep(response.getNextCursor());
+      movedCount += response.getRedriveProgress().getMovedCount();
+    }
+    assertThat(cluster.splitShard(SPLIT_KEY)).isTrue();
+    TestWorker worker = cluster.subscribeWorker(TRACKING, 40);
+    for (String body : worker.drainMessages()) {
+      cluster.sendMessages(DISPATCH, body, body);
+    }
+
+    while (response.hasNextCursor()) {
+      response = runRedriveStep(response.getNextCursor());
+      movedCount += response.getRedriveProgress().getMovedCount();
+    }
+
+    assertThat(movedCount).isEqualTo(40);
+  }
+
+  private AdminCursor openRedrive() {
+    return runRedriveStep(
+            AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(DISPATCH)).build())
+        .getNextCursor();
+  }
+
+  private ShardAdminResponse runRedriveStep(AdminCursor cursor) {
+    ShardAdminRequest.Builder request =
+        ShardAdminRequest.newBuilder()
+            .setCursor(cursor)
+            .setRedriveMessages(RedriveMessages.newBuilder().setTargetQueueId(TRACKING));
+    RecordingCall call =
+        cluster.submitRequest(cursor.getRouteKey(), Request.newBuilder().setShardAdmin(request));
+    cluster.loop.advanceMs(1000);
+    return call.getFinalResponse().getShardAdmin();
   }
 
   @Test

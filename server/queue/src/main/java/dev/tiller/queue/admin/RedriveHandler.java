@@ -3,6 +3,7 @@ package dev.tiller.queue.admin;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
@@ -31,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  * Handles the steps of a redrive.
  *
  * <p>The cutoff is the shard's counter when the cursor enters the shard, and both halves of a split
- * continue that counter. A moved message keeps its hash, so if it fails again it returns behind the
- * cursor or above the cutoff. Each shard stores its first token and its cutoff under the redrive's
- * ID, so a repeated cursor leads through the same steps in every later shard.
+ * continue that counter. The cursor keeps that cutoff up to the end that the shard had then. A
+ * moved message keeps its hash, so if it fails again it returns behind the cursor or above the
+ * cutoff. Each shard stores its first token and its cutoff under the redrive's ID, so a repeated
+ * cursor leads through the same steps in every later shard.
  */
 public final class RedriveHandler implements ShardComponent {
   private static final ByteString RECEIPT_SUFFIX = ByteString.copyFromUtf8("R");
@@ -159,15 +161,22 @@ public final class RedriveHandler implements ShardComponent {
 
   private void setNextCursor(AdminCall call, @Nullable RowKey nextKey) {
     call.setNextCursor(nextKey, RouteKeys.getQueueEnd(call.getQueueId()));
-    if (call.response.hasNextCursor()) {
-      call.response.getNextCursorBuilder().setRedriveId(call.cursor.getRedriveId());
+    if (!call.response.hasNextCursor()) {
+      return;
+    }
+    AdminCursor cursor = call.cursor;
+    AdminCursor.Builder next =
+        call.response.getNextCursorBuilder().setRedriveId(cursor.getRedriveId());
+    if (nextKey != null && cursor.getRedriveCutoff() == 0) {
+      next.setRedriveCutoff(metadata.allocateNumber());
+      if (runtime.catalog.hasFeatureLevel(FeatureLevel.V5)) {
+        next.setRedriveEndKey(runtime.range.end());
+      }
+    } else if (nextKey != null || next.getRouteKey() < cursor.getRedriveEndKey()) {
+      next.setRedriveCutoff(cursor.getRedriveCutoff()).setRedriveEndKey(cursor.getRedriveEndKey());
     }
     if (nextKey != null) {
-      long cutoff = call.cursor.getRedriveCutoff();
-      call.response
-          .getNextCursorBuilder()
-          .setRedriveCutoff(cutoff != 0 ? cutoff : metadata.allocateNumber())
-          .setRedriveToken(metadata.allocateTokens(1));
+      next.setRedriveToken(metadata.allocateTokens(1));
     }
   }
 

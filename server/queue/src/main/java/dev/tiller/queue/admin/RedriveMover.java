@@ -22,6 +22,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.TailAdmitter;
+import dev.tiller.queue.ordering.TailPageRequest;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.MessageRow;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves one page of a dead-letter queue's messages to their destinations, in one batch. */
 public final class RedriveMover {
+  /** The size of a step that only admits messages of a tail. */
+  private static final int ADMISSION_PAGES = 16;
+
   /** The first messages of one key, and the copies of those that may be moved. */
   private static final class KeyMove {
     final KeyEntry entry;
@@ -99,6 +103,7 @@ public final class RedriveMover {
   /**
    * Moves the page at the call's cursor and counts it in the call's response. In the same task,
    * {@code callback} receives the start of the next page, or null at the end of the shard's part.
+   * The cursor stays while the pages come from the queue's tail.
    *
    * @param onRefused runs instead, with nothing moved, if the call lacks the memory to wait for a
    *     hold
@@ -109,16 +114,49 @@ public final class RedriveMover {
       Consumer<@Nullable RowKey> callback,
       Runnable onRefused) {
     int maxCount = call.getPageCount(request.getMaxCount());
-    Consumer<KeyPage> onAcquired =
-        page ->
-            new PageMove(call, request.getTargetQueueId(), page, callback, onRefused)
-                .readKeys(maxCount);
-    tailAdmitter.awaitAdmission(
-        call.getQueueId(),
-        0,
-        () ->
+    RowKey cursorKey = call.getCursorKey(Tables.KEY);
+    // Without redrive_end_key, a message that is moved ahead of the cursor could be moved twice.
+    boolean movesTail = call.cursor.getRedriveEndKey() != 0;
+    Consumer<List<KeyEntry>> onAdmitted =
+        entries -> {
+          if (entries.isEmpty()) {
             KeyPage.acquirePage(
-                runtime, keys, call.getCursorKey(Tables.KEY), maxCount, onAcquired));
+                runtime,
+                keys,
+                cursorKey,
+                maxCount,
+                page ->
+                    new PageMove(
+                            call,
+                            request.getTargetQueueId(),
+                            page,
+                            /* fromTail= */ false,
+                            callback,
+                            onRefused)
+                        .readKeys(maxCount));
+          } else if (movesTail) {
+            KeyPage page = new KeyPage(entries, cursorKey);
+            new PageMove(
+                    call,
+                    request.getTargetQueueId(),
+                    page,
+                    /* fromTail= */ true,
+                    callback,
+                    onRefused)
+                .readKeys(maxCount);
+          } else {
+            entries.forEach(keys::releaseKey);
+            callback.accept(cursorKey);
+          }
+        };
+    tailAdmitter.admitPage(
+        call.getQueueId(),
+        new TailPageRequest(
+            call.cursor.getRedriveCutoff(),
+            0,
+            movesTail ? maxCount : ADMISSION_PAGES * runtime.sizes.pageRows(),
+            (entry, message) -> true,
+            onAdmitted));
   }
 
   private static int computeReadCount(
@@ -141,6 +179,12 @@ public final class RedriveMover {
     private final AdminCall call;
     private final int targetQueueId;
     private final KeyPage page;
+
+    /**
+     * The page has the keys of a tail's next messages. Later pages of key rows visit them again.
+     */
+    private final boolean fromTail;
+
     private final Consumer<@Nullable RowKey> callback;
     private final Runnable onRefused;
     private final RedriveProgress.Builder progress;
@@ -150,11 +194,13 @@ public final class RedriveMover {
         AdminCall call,
         int targetQueueId,
         KeyPage page,
+        boolean fromTail,
         Consumer<@Nullable RowKey> callback,
         Runnable onRefused) {
       this.call = call;
       this.targetQueueId = targetQueueId;
       this.page = page;
+      this.fromTail = fromTail;
       this.callback = callback;
       this.onRefused = onRefused;
       progress = call.response.getRedriveProgressBuilder();
@@ -433,8 +479,9 @@ public final class RedriveMover {
           move.copies.forEach(writer::storeCopy);
           progress.setMovedCount(progress.getMovedCount() + count);
         }
-        if (repeatedKey != null) {
-          // The next page counts this key.
+        if (repeatedKey != null || fromTail) {
+          // A later page counts this key.
+
           continue;
         }
         if (!expiredFirst && (inUse || move.blocked)) {
@@ -446,7 +493,8 @@ public final class RedriveMover {
       writer.forwardMessages(RedriveHandler.createReceiptKey(call.cursor));
       keys.releasePurgedKeys(page.entries());
       pins.releaseKeys();
-      callback.accept(repeatedKey != null ? repeatedKey : nextKey);
+      nextKey = repeatedKey != null ? repeatedKey : nextKey;
+      callback.accept(fromTail ? page.nextKey() : nextKey);
     }
   }
 }

@@ -9,7 +9,9 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageTtls;
 import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.TailAdmitter;
+import dev.tiller.queue.ordering.TailPageRequest;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
@@ -198,6 +200,7 @@ public final class MessageSweeper implements ShardComponent {
     private final int queueId;
     private final long ttlMs;
     private final long queueTtlMs;
+    private final long endNumber = metadata.getRow().getNextNumber();
     private final long startTickMs = metadata.getTickClockMs();
     private final long visibleTickMs = committedTickMs;
 
@@ -210,7 +213,9 @@ public final class MessageSweeper implements ShardComponent {
     /** The pass has left a key whose messages with their own TTL a later pass must remove. */
     private boolean hasRemainingTtls;
 
-    private boolean started;
+    /** The pass has visited the messages of the tail that may have expired. */
+    private boolean tailVisited;
+
     private int pageStepCount;
     private long pauseMs;
 
@@ -221,15 +226,53 @@ public final class MessageSweeper implements ShardComponent {
       cursor = RowKey.of(Tables.KEY, runtime.getQueueRange(queueId).start());
     }
 
-    /** The messages of the tail that may have expired join their keys before the first page. */
+    /** The pages of the tail come first. Their messages join their keys, and leave at once. */
     void scanPage() {
-      boolean first = !started;
-      started = true;
-      if (first && metadata.getRow().getHasTails() && !runtime.catalog.isDeleted(queueId)) {
-        tailAdmitter.awaitAdmission(queueId, ttlMs, this::scanKeyRows);
+      if (!tailVisited && metadata.getRow().getHasTails() && !runtime.catalog.isDeleted(queueId)) {
+        tailAdmitter.admitPage(
+            queueId,
+            new TailPageRequest(
+                endNumber, ttlMs, runtime.sizes.pageRows(), this::shouldAdmit, this::onTailPage));
       } else {
-        scanKeyRows();
+        onTailPage(List.of());
       }
+    }
+
+    /** An unexpired message needs a key row only if it may precede an expired one. */
+    private boolean shouldAdmit(KeyEntry entry, StoredMessage message) {
+      if (ttls.isExpired(entry, message.attributes())) {
+        boolean blocked = staleMessages.isDeadLetterQueueFull(entry);
+        incomplete |= blocked;
+        return !blocked;
+      }
+      if (entry.queue.getCounts().getMinMessageTtlMs() == 0) {
+        return false;
+      }
+      hasRemainingTtls |= runtime.store.isDiskFull();
+      return !runtime.store.isDiskFull();
+    }
+
+    private void onTailPage(List<KeyEntry> entries) {
+      if (entries.isEmpty()) {
+        tailVisited = true;
+        scanKeyRows();
+        return;
+      }
+      pageStepCount = 0;
+      pauseMs = 1L + entries.size() / IDLE_ROWS_PER_MS;
+      resolveKeys(entries, () -> finishPage(cursor));
+    }
+
+    /** Removes the expired messages of acquired keys, and releases the keys. */
+    private void resolveKeys(List<KeyEntry> entries, Runnable onFinished) {
+      ArrayDeque<Head> heads = new ArrayDeque<>();
+      entries.forEach(entry -> heads.add(new Head(entry, 1)));
+      resolveHeads(
+          heads,
+          () -> {
+            entries.forEach(keys::releaseKey);
+            onFinished.run();
+          });
     }
 
     private void scanKeyRows() {
@@ -266,12 +309,9 @@ public final class MessageSweeper implements ShardComponent {
                 && !runtime.catalog.isDeleted(queueId)) {
               ttls.startQueueTtl(queue);
             }
-            ArrayDeque<Head> heads = new ArrayDeque<>();
-            entries.forEach(entry -> heads.add(new Head(entry, 1)));
-            resolveHeads(
-                heads,
+            resolveKeys(
+                entries,
                 () -> {
-                  entries.forEach(keys::releaseKey);
                   reservation.release();
                   if (page.nextKey() == null) {
                     forgetExpiredTtls(queue);

@@ -1,5 +1,6 @@
 package dev.tiller.queue.expiry;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -137,6 +138,17 @@ public final class StaleMessages {
     reads.start(() -> pinRows(heads, onResolved));
   }
 
+  /** Returns whether a key's expired message would have to wait for room as a dead letter. */
+  public boolean isDeadLetterQueueFull(KeyEntry entry) {
+    QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
+    return queue != null
+        && runtime.catalog.hasDeadLetterQueue(queue)
+        && isRefusingDeadLetters(
+            entry,
+            RouteKeys.ofHash(queue.getSettings().getDeadLetterQueueId(), (int) entry.routeKey),
+            1);
+  }
+
   private static boolean mayBeCancelled(KeyEntry entry, List<StoredMessage> messages, int index) {
     return !messages.get(index).attributes().getTimerName().isEmpty()
         && (index > 0 || entry.getHeadTimerName().isEmpty());
@@ -209,7 +221,7 @@ public final class StaleMessages {
     if (entry.getHeadSequence() != head.sequence || settingsChanged) {
       head.outcome = Outcome.CHANGED;
     } else if (!head.messages.isEmpty()) {
-      if (entry.getLease() != null || isDeadLetterQueueFull(head)) {
+      if (entry.getLease() != null || isRefused(head)) {
         head.outcome = Outcome.BLOCKED;
       } else {
         head.outcome = Outcome.CHANGED;
@@ -221,13 +233,17 @@ public final class StaleMessages {
     }
   }
 
-  private boolean isDeadLetterQueueFull(Head head) {
+  private boolean isRefused(Head head) {
     if (head.deadLetters.isEmpty()) {
       return false;
     }
-    long routeKey = head.deadLetters.get(0).getRouteKey();
+    return isRefusingDeadLetters(
+        head.entry, head.deadLetters.get(0).getRouteKey(), head.deadLetters.size());
+  }
+
+  private boolean isRefusingDeadLetters(KeyEntry entry, long routeKey, int count) {
     return growth.isOutOfSpace(routeKey)
-        || outboxMemory.isRefusingRecord(head.entry.getRowKey(), routeKey, head.deadLetters.size());
+        || outboxMemory.isRefusingRecord(entry.getRowKey(), routeKey, count);
   }
 
   private void changeHead(Head head) {

@@ -186,8 +186,7 @@ public final class QueueState {
 
   /** Returns whether many messages have arrived, which join their keys now or soon. */
   boolean needsKeysForSends() {
-    boolean keepsTail =
-        tail != null && hasTail() && tail.countedKeys == null && tail.barriers.isEmpty();
+    boolean keepsTail = tail != null && hasTail() && tail.countedKeys == null && !tail.admitsAll;
     return !keepsTail && counts.getMessageCount() >= maxIdleMessageCount;
   }
 
@@ -196,7 +195,7 @@ public final class QueueState {
   }
 
   boolean needsAdmission() {
-    return tail != null && (tail.waitingCount > 0 || !tail.barriers.isEmpty());
+    return tail != null && (tail.waitingCount > 0 || !tail.pageRequests.isEmpty());
   }
 
   List<TailPartition> listStoredPartitions() {

@@ -23,16 +23,13 @@ public final class QueueTail {
   /** A slower tail has fewer partitions, since each needs reads of its own. */
   private static final int MIN_PARTITION_MESSAGES_PER_S = 500;
 
-  /**
-   * Runs {@code action} once the messages with arrival numbers below {@code endNumber} have been
-   * admitted, except those that are younger than {@code minAgeMs}.
-   */
-  record Barrier(long endNumber, long minAgeMs, Runnable action) {}
-
   /** Disjoint and in ascending order. A partition is removed with its last row. */
   final List<TailPartition> partitions = new ArrayList<>(0);
 
-  final List<Barrier> barriers = new ArrayList<>(0);
+  final List<TailPageRequest> pageRequests = new ArrayList<>(0);
+
+  /** {@link TailPolicy} has decided that all messages join their keys. */
+  boolean admitsAll;
 
   /** The keys of a recent attempt to split. No message waits in a partition that they divide. */
   List<Long> splitKeys = List.of();

@@ -4,7 +4,6 @@ import dev.tiller.queue.ordering.TailPartition.PrefetchedRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardComponent;
-import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -22,8 +21,17 @@ public final class TailAdmitter implements ShardComponent {
   /** The size of a read that no worker waits for, in pages. */
   private static final int FORCED_READ_PAGES = 4;
 
+  private enum Purpose {
+    /** The message is granted next. */
+    GRANT,
+    /** A {@link TailPageRequest} reads the message next. */
+    PAGE,
+    /** The message stays with its key. */
+    STORAGE
+  }
+
   private final ShardRuntime runtime;
-  private final ShardMetadata metadata;
+
   private final KeyTable keys;
   private final TailEditor editor;
   private final KeyListener listener;
@@ -37,13 +45,12 @@ public final class TailAdmitter implements ShardComponent {
   /** Creates an idle admitter. */
   public TailAdmitter(
       ShardRuntime runtime,
-      ShardMetadata metadata,
       KeyTable keys,
       KeyStates states,
       TailEditor editor,
       KeyListener listener) {
     this.runtime = runtime;
-    this.metadata = metadata;
+
     this.keys = keys;
     this.editor = editor;
     this.listener = listener;
@@ -51,10 +58,10 @@ public final class TailAdmitter implements ShardComponent {
     timer = runtime.createTimer(this::runScheduledQueues);
   }
 
-  /** Admits messages in a later task if the queue's workers, a barrier or a split need them. */
+  /** Admits messages in a later task if the queue's workers or other work need them. */
   public void requestAdmission(QueueState queue) {
     QueueTail tail = queue.getTail();
-    if (needsKey(queue) || !tail.barriers.isEmpty() || !tail.splitKeys.isEmpty()) {
+    if (needsKey(queue) || !tail.pageRequests.isEmpty() || isEmptying(queue)) {
       scheduleQueue(queue);
     }
   }
@@ -69,21 +76,17 @@ public final class TailAdmitter implements ShardComponent {
     currentQueue = null;
   }
 
-  /**
-   * Runs {@code action}, possibly inline, once scans of the key rows see every message that the
-   * queue has now and that is at least {@code minAgeMs} old.
-   */
-  public void awaitAdmission(int queueId, long minAgeMs, Runnable action) {
+  /** Admits one page of a queue's tail, if it has one. The request's callback may run inline. */
+  public void admitPage(int queueId, TailPageRequest request) {
     DependentTask operation = new DependentTask();
     QueueState queue = keys.getQueues().acquireQueue(queueId, operation);
     operation.start(
         () -> {
           if (queue.hasTail()) {
-            long endNumber = metadata.getRow().getNextNumber();
-            queue.getTail().barriers.add(new QueueTail.Barrier(endNumber, minAgeMs, action));
+            queue.getTail().pageRequests.add(request);
             scheduleQueue(queue);
           } else {
-            queue.awaitAdmittedKeys(runtime.store, action);
+            finishRequest(queue, request);
           }
         });
   }
@@ -135,13 +138,16 @@ public final class TailAdmitter implements ShardComponent {
       QueueState queue = scheduledQueues.remove();
       queue.getTail().taskScheduled = false;
       currentQueue = queue;
+      for (int index = 0; index < queue.getTail().pageRequests.size(); index++) {
+        admitRequestedPage(queue, queue.getTail().pageRequests.get(index));
+      }
       admitForcedMessages(queue);
       admitForWorkers(queue);
       if (queue.subscribed && runtime.prefetchMemory.isExhausted()) {
         releaseMemory(queue);
       }
       currentQueue = null;
-      releaseBarriers(queue);
+      finishRequests(queue);
       listener.onQueueChanged(queue);
     }
   }
@@ -158,7 +164,7 @@ public final class TailAdmitter implements ShardComponent {
     while (needsKey(queue) && canAdmit(queue)) {
       TailPartition partition = selectPartition(tail);
       if (partition != null) {
-        admitMessage(partition, true);
+        admitMessage(partition, Purpose.GRANT);
       } else if (!readMissingHeads(queue)) {
         break;
       }
@@ -187,7 +193,7 @@ public final class TailAdmitter implements ShardComponent {
   private void releaseMemory(QueueState queue) {
     for (TailPartition partition : queue.getTail().listWaitingPartitions()) {
       while (!partition.prefetchedRows.isEmpty() && canAdmit(queue)) {
-        admitMessage(partition, true);
+        admitMessage(partition, Purpose.GRANT);
       }
     }
   }
@@ -221,10 +227,18 @@ public final class TailAdmitter implements ShardComponent {
     }
   }
 
-  /** Admits one read's worth of each partition that a barrier or a split waits for. */
+  /** Key rows take more space than a tail's, so this work leaves half of a disk's reserve. */
+  private boolean isEmptying(QueueState queue) {
+    QueueTail tail = queue.getTail();
+    return (tail.admitsAll || !tail.splitKeys.isEmpty())
+        && queue.hasTail()
+        && !runtime.store.isDiskReserveLow();
+  }
+
+  /** Admits one read's worth of each partition that the policy or a split wants empty. */
   private void admitForcedMessages(QueueState queue) {
     QueueTail tail = queue.getTail();
-    if (tail.barriers.isEmpty() && tail.splitKeys.isEmpty()) {
+    if (!isEmptying(queue)) {
       return;
     }
     boolean admitted = false;
@@ -233,7 +247,7 @@ public final class TailAdmitter implements ShardComponent {
         prefetcher.requestRows(queue, partition, FORCED_READ_PAGES * runtime.sizes.pageRows());
       }
       while (!partition.prefetchedRows.isEmpty() && isForced(tail, partition) && canAdmit(queue)) {
-        admitMessage(partition, false);
+        admitMessage(partition, Purpose.STORAGE);
         admitted = true;
       }
     }
@@ -243,9 +257,8 @@ public final class TailAdmitter implements ShardComponent {
     }
   }
 
-  private boolean isForced(QueueTail tail, TailPartition partition) {
-    return tail.isClosed(partition)
-        || tail.barriers.stream().anyMatch(barrier -> !hasPassed(partition, barrier));
+  private static boolean isForced(QueueTail tail, TailPartition partition) {
+    return tail.admitsAll || tail.isClosed(partition);
   }
 
   /** If the result is false, admission resumes by itself, except in a deleted queue. */
@@ -270,13 +283,22 @@ public final class TailAdmitter implements ShardComponent {
     tail.copiedBytes = 0;
   }
 
-  private void admitMessage(TailPartition partition, boolean forWorkers) {
+  private void admitMessage(TailPartition partition, Purpose purpose) {
     PrefetchedRow prefetched = partition.prefetchedRows.remove();
     KeyEntry entry = prefetched.entry();
     QueueTail tail = entry.queue.getTail();
     runtime.prefetchMemory.releaseBytes(prefetched.getHeapBytes());
     tail.copiedBytes += editor.admitMessage(partition, prefetched);
-    if (forWorkers) {
+    if (purpose != Purpose.STORAGE
+        && entry.messageCount == 1
+        && entry.getHeadTailPosition() != 0
+        && !runtime.prefetchMemory.isExhausted()) {
+      tail.hasCachedHeads = true;
+      entry.cacheHeadRow(prefetched.row().getMessageRow(), runtime.prefetchMemory);
+    }
+    if (purpose != Purpose.GRANT) {
+      tail.copiedBytes += entry.estimateRowBytes();
+    } else {
       tail.demandCount++;
       if (partition.prefetchedRows.isEmpty() && partition.prefetching) {
         // The workers have overtaken the read.
@@ -285,36 +307,63 @@ public final class TailAdmitter implements ShardComponent {
       if (entry.messageCount == 1) {
         tail.overtakingGrantCount =
             Math.max(0, tail.overtakingGrantCount - QueueTail.MAX_GRANTS_PER_KEY);
-        TailRow row = prefetched.row();
-        if (entry.getHeadTailPosition() != 0 && !runtime.prefetchMemory.isExhausted()) {
-          tail.hasCachedHeads = true;
-          entry.cacheHeadRow(row.getMessageRow(), runtime.prefetchMemory);
-        }
+
         keys.addKeyIfReady(entry);
       }
     }
     keys.releaseKey(entry);
   }
 
-  private void releaseBarriers(QueueState queue) {
+  private void admitRequestedPage(QueueState queue, TailPageRequest request) {
+    long nowMs = runtime.loop.getWallClockMs();
+    while (request.entries.isEmpty() && canAdmit(queue)) {
+      TailPartition partition = request.selectPartition(queue.getTail(), nowMs);
+      if (partition == null) {
+        return;
+      }
+      if (partition.prefetchedRows.isEmpty()) {
+        prefetcher.requestRows(queue, partition, request.maxCount);
+      }
+      if (partition.prefetchedRows.isEmpty()) {
+        return;
+      }
+      while (canAdmit(queue) && request.acceptsHead(partition, nowMs)) {
+        KeyEntry entry = partition.prefetchedRows.getFirst().entry();
+        request.admittedCount++;
+        if (request.entries.add(entry)) {
+          entry.pinCount++;
+        }
+        admitMessage(partition, Purpose.PAGE);
+      }
+    }
+    if (!request.entries.isEmpty() && !queue.getTail().paused) {
+      pauseAdmission(queue);
+    }
+  }
+
+  private void finishRequests(QueueState queue) {
     QueueTail tail = queue.getTail();
-    if (tail.barriers.isEmpty()) {
+    if (tail.pageRequests.isEmpty()) {
       return;
     }
-    boolean deleted = runtime.catalog.isDeleted(queue.queueId);
-    for (QueueTail.Barrier barrier : List.copyOf(tail.barriers)) {
-      if (deleted
-          || tail.partitions.stream().allMatch(partition -> hasPassed(partition, barrier))) {
-        tail.barriers.remove(barrier);
-        queue.awaitAdmittedKeys(runtime.store, barrier.action());
+    for (TailPageRequest request : List.copyOf(tail.pageRequests)) {
+      if (!request.entries.isEmpty()
+          || runtime.catalog.isDeleted(queue.queueId)
+          || request.selectPartition(tail, runtime.loop.getWallClockMs()) == null) {
+        tail.pageRequests.remove(request);
+        if (runtime.prefetchMemory.isHalfExhausted()) {
+          tail.partitions.forEach(editor::releasePrefetchedRows);
+        }
+        finishRequest(queue, request);
       }
     }
   }
 
-  private boolean hasPassed(TailPartition partition, QueueTail.Barrier barrier) {
-    long maxAgeMs = runtime.loop.getWallClockMs() - partition.headStoredAtMs;
-    return partition.getWaitingCount() == 0
-        || partition.headNumber >= barrier.endNumber()
-        || (maxAgeMs >= 0 && maxAgeMs < barrier.minAgeMs());
+  private void finishRequest(QueueState queue, TailPageRequest request) {
+    if (request.entries.isEmpty()) {
+      queue.awaitAdmittedKeys(runtime.store, () -> request.callback.accept(List.of()));
+    } else {
+      request.callback.accept(List.copyOf(request.entries));
+    }
   }
 }

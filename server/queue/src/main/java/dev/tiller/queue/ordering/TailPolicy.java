@@ -64,6 +64,7 @@ final class TailPolicy {
     tail.setArrivalRate(queue.getReadyKeyCount(), getReadyAgeMs(queue));
     stopCounting(tail);
     tail.countedKeys = new IntOpenHashSet(0);
+    tail.admitsAll = false;
   }
 
   /** Counts the keys of a young tail, and has all its messages admitted if there are few. */
@@ -84,7 +85,7 @@ final class TailPolicy {
     } else if (tail.waitingCount >= runtime.sizes.pageRows()
         && needsRuns(queue, tail.waitingCount / keyCount - 1)) {
       stopCounting(tail);
-      tail.barriers.add(new QueueTail.Barrier(Long.MAX_VALUE, 0, () -> {}));
+      tail.admitsAll = true;
     }
   }
 

@@ -1,0 +1,30 @@
+# Background work and topic copies exhausted the heap
+
+**Found by** two model testers, with 1 GiB of heap, no fault and only documented sizes. Each of these ended a broker with `OutOfMemoryError`:
+
+| Trigger | What was in memory |
+|---|---|
+| 1,500 delayed messages of 1 MiB in 1,000 queues came due together. It recurred at every start. | 16 steps per shard, each with at least one message and its copies |
+| 256 queues expired 2 GB into one dead-letter queue. | A window of 8 MiB per pair of shards, at the source and at the destination |
+| 2,000 queues with 500 parked keys each got a dead-letter queue. | One sweep per queue, each pinning every key that it read |
+| A worker subscribed to 1,440 queues whose tails began with large messages. | 32 reads per shard, charged only after their keys were read |
+| 3,200 commits each published 10,000 copies. Their retries ended the next leader too. | The copies and pinned keys of every waiting commit |
+
+**Cause.** Each bound was per shard, queue or stream, and was charged to no budget of the broker, or only afterwards.
+
+**Fix.** Work reserves its bytes in a `WorkBudget` first. Background work waits, and requests get `OVERLOADED`. A topic's copies are counted before
+they are created. The mover of dead letters takes over a bounded number of keys, and sweeps one queue at a time for the others.
+
+| Option | Assessment |
+|---|---|
+| Lower the bounds per shard | They still multiply, and a broker with few shards gets slower. |
+| Poll a shared counter, as grants do | A busy shard takes the bytes again before a poller sees them. Waiters therefore form a queue, with one entry per shard. |
+| One budget for all work | A step holds its page while it waits for its messages, and a source holds a transfer that its own broker must accept. Either can deadlock. |
+| Admit only what fits below the limit | A request of 100 MiB would need an empty budget, and starve. A reservation may therefore exceed the limit once. |
+| One queue for all sizes | Large transfers to one slow shard would stop the small ones to all others. |
+| Make incoming transfers wait | Their frames are already in memory, so only a refusal frees anything. |
+
+**Cost.** A transfer needs two atomic additions at each end. A refused transfer delays its stream by one backoff. Sends and commits for topics get `OVERLOADED`
+from about 15 MiB of uncommitted copies per shard and GiB of heap, where small ones had no limit. The budgets can take 44% of `queue-memory-bytes` in addition, if all are full at once.
+
+**Tests.** `WorkMemoryTest`, `WorkBudgetTest`.
