@@ -17,6 +17,9 @@ the reader threads, and every admitted byte counted as used until the next measu
 - From 30 s on, `StorageWatchdog` halts the broker, as soon as each of its shards keeps a quorum without it. Two brokers that hang together see each other for 20 s before either could halt.
 - The free space has a thread of its own.
 
+A first version only transferred leaderships. In the simulator, a leader with hung reads could not read its last uncommitted entry for any follower, so no
+transfer completed, and the follower that lagged for the same reason kept it from halting. A hung leader that cannot commit now steps down.
+
 | Option | Why not |
 |---|---|
 | The age of the writer's oldest task | A flush of 192 MiB at 4 MiB/s takes 48 s and must finish. |

@@ -62,8 +62,10 @@ These ran on 90eb82f9, after which the broker did not change.
 
 | Seed | Symptom | Cause | State |
 |---|---|---|---|
-| 31050304 | No leader for 3 s | A slow broker won the votes, but did not flush its term in time. It skipped its own next election, but campaigned against a candidate with a shorter log, and won the votes again by its ID. | Open. `suspend-slow-candidate.patch` passes the test in `ElectionTest` and 1,000 seeds of `RaftSimulationTest`, but came too late for the 20,000 seeds that a change of elections needs. |
+| 31050304 | No leader for 3 s | A slow broker won the votes, but did not flush its term in time. It skipped its own next election, but campaigned against a candidate with a shorter log, and won the votes again by its ID. | Fixed in 0.5.0: a candidate that times out before its term is durable starts no campaign for two election timeouts. `ElectionTest.candidateThatCannotFlushItsTermDoesNotCampaignAgainstAShorterLog` |
 
-## An older failure without a cause
+## An older failure
 
-On commit 6cd56d58, a request of seed 10021097 never completed. That was the only failure noted among the seeds 10000001 to 10040000, and no trace of it is on record.
+On commit 6cd56d58, a request of seed 10021097 never completed, the only failure among the seeds 10000001 to 10040000. A replay shows an error of the simulator.
+Its random operator drained broker 1 at 11.2 s, the stale-leader fault drained broker 3 at 13.3 s, and the fault's drain of broker 4 then got `CONFLICT` for 120 s, because it would
+have left two brokers for three replicas. Commit 21698488 makes that fault wait for the operator's requests.

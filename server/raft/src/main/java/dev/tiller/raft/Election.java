@@ -91,6 +91,9 @@ final class Election {
     currentTick++;
     if (currentTick - timerStartTick >= timeoutTicks) {
       boolean isAwaitingFlush = role == Role.CANDIDATE && !log.isTermDurable();
+      if (isAwaitingFlush) {
+        suspendCampaigns();
+      }
       cancelCampaign();
       restartTimer();
       return !isAwaitingFlush;

@@ -11,8 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** All durations are simulated time. */
 class ElectionTest {
@@ -81,9 +79,6 @@ class ElectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "It skips only the election that its own timer would start",
-      withExceptions = AssertionFailedError.class)
   void candidateThatCannotFlushItsTermDoesNotCampaignAgainstAShorterLog() {
     for (long seed = 1; seed <= 40; seed++) {
       TestCluster group = TestCluster.startWithLeader(3, RaftSettings.DEFAULTS, seed);

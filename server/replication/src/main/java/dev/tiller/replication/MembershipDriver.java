@@ -163,6 +163,17 @@ final class MembershipDriver {
     }
   }
 
+  /**
+   * Ends the leadership of a replica whose storage hangs, if it cannot commit. A transfer would
+   * wait for entries that it cannot read.
+   */
+  void stepDownIfCommitStalled() {
+    if (node.getRole() == Role.LEADER && isCommitStalled() && !listOtherVoters().isEmpty()) {
+      node.stepDown();
+      node.suspendCampaigns();
+    }
+  }
+
   /** Returns whether this leader's followers would elect one of themselves and commit promptly. */
   boolean canFollowersElect() {
     return isStable() && listOtherVoters().size() >= 2 && listLaggingFollowers().isEmpty();

@@ -343,6 +343,9 @@ final class Replica implements LoopIo.FlushListener {
 
   /** Does nothing unless this replica leads and another voter is caught up. */
   void transferLeadershipToAnyVoter() {
+    if (host.storageHangs.getHangMs() > 0) {
+      membershipDriver.stepDownIfCommitStalled();
+    }
     membershipDriver.transferLeadership(node.getMembership().getVotersList());
     advance();
   }

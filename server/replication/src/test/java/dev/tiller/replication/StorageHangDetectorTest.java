@@ -3,11 +3,17 @@ package dev.tiller.replication;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import dev.tiller.shard.replica.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 
 class StorageHangDetectorTest {
+  private static final int UNUSED_TABLE = 9;
+
   private final TestCluster cluster = new TestCluster(1, 3, 3);
   private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
 
@@ -23,6 +29,26 @@ class StorageHangDetectorTest {
     leader.checkpointThread.resume();
     cluster.advanceMs(500);
     assertThat(leader.getManager().getStorageHangMs()).isZero();
+  }
+
+  @Test
+  void leaderThatCannotReadItsUncommittedEntriesStepsDown() {
+    cluster.getBroker(2).flushThread.pause();
+    cluster.getBroker(3).flushThread.pause();
+    leader.readThread.pause();
+    RowStore store = leader.findService(SHARD_ID).context.store();
+    for (int index = 0; index < 30; index++) {
+      store.put(RowKey.of(UNUSED_TABLE, 0), ByteString.copyFrom(new byte[100]));
+      cluster.advanceMs(2);
+    }
+    cluster.getBroker(2).flushThread.resume();
+    cluster.getBroker(3).flushThread.resume();
+
+    cluster.advanceMs(9000);
+    assertThat(leader.listReplicas().get(0).role()).isEqualTo(ReplicaStatus.Role.LEADER);
+    cluster.advanceMs(5000);
+
+    assertThat(leader.listReplicas().get(0).leaderId()).isIn(2, 3);
   }
 
   @Test

@@ -43,6 +43,11 @@ public final class FaultInjector {
 
   private static final double LASTING_FAULT_PROBABILITY = 0.25;
 
+  /** These two apply in turn to the seeds that have no other lasting fault. */
+  private static final double INTERRUPTED_DEMOTION_PROBABILITY = 0.15;
+
+  private static final double STORAGE_HANG_PROBABILITY = 0.1;
+
   private static final Set<Fault> DAMAGING_FAULTS =
       Set.of(
           Fault.EMPTY_DISK,
@@ -118,11 +123,20 @@ public final class FaultInjector {
     workload.awaitServingShards(RECOVERY_TIMEOUT_MS, "after the last fault");
   }
 
-  /** These faults require progress while they last, which a second fault could rightly prevent. */
+  /**
+   * Most of these faults require progress while they last, which a second fault could rightly
+   * prevent.
+   */
   private void injectLastingFault() {
-    if (cluster.getReplicaCount() == 1
-        || bitFlipped
-        || !scheduler.drawChance(LASTING_FAULT_PROBABILITY)) {
+    if (cluster.getReplicaCount() == 1 || bitFlipped) {
+      return;
+    }
+    boolean isNetworkFault = scheduler.drawChance(LASTING_FAULT_PROBABILITY);
+    if (!isNetworkFault && scheduler.drawChance(INTERRUPTED_DEMOTION_PROBABILITY)) {
+      awaitRecovery(new InterruptedDemotion(cluster).injectFault(cluster.listBrokers()));
+      return;
+    }
+    if (!isNetworkFault && !scheduler.drawChance(STORAGE_HANG_PROBABILITY)) {
       return;
     }
     scheduler.runForMs(Math.max(0, lastDelayedFrameMs - scheduler.getNowMs()));
@@ -134,7 +148,10 @@ public final class FaultInjector {
         new ReplicaInspector(cluster)::areAllVotersPromoted,
         PROMOTION_TIMEOUT_MS,
         () -> "a voter was not promoted after the last fault");
-    if (scheduler.drawChance(0.5)) {
+    if (!isNetworkFault) {
+      new LastingStorageHang(cluster, workload, stalls)
+          .injectFault(scheduler.drawElement(cluster.listBrokers()));
+    } else if (scheduler.drawChance(0.5)) {
       scheduler.addCount("fault.lasting-partition", 1);
       new LastingPartition(cluster, workload).injectFault();
     } else {

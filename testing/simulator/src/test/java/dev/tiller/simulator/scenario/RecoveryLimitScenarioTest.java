@@ -62,6 +62,23 @@ class RecoveryLimitScenarioTest {
     assertThatSendIsSaved(pipeline);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The absent leader may form a quorum with a rolled-back disk of the third voter",
+      withExceptions = AssertionFailedError.class)
+  void shardResumesIfItsLeaderIsCutOffAsADemotedVoterReturns() {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    List<SimulatedBroker> brokers = pipeline.listReplicas(INPUT);
+    DemotionScenarioTest.cutLink(pipeline, brokers.get(2), brokers.get(0), 15_000);
+    DemotionScenarioTest.cutLink(pipeline, brokers.get(2), brokers.get(1), 15_000);
+    pipeline.runForMs(15_000);
+
+    DemotionScenarioTest.cutLink(pipeline, brokers.get(0), brokers.get(1), 2 * RECOVERY_TIMEOUT_MS);
+    DemotionScenarioTest.cutLink(pipeline, brokers.get(0), brokers.get(2), 2 * RECOVERY_TIMEOUT_MS);
+
+    assertThatSendIsSaved(pipeline);
+  }
+
   private static void assertThatSendIsSaved(Pipeline pipeline) {
     CompletableFuture<?> send =
         pipeline.startApplication().client().openProducer().send(Pipeline.createMessage(KEY, "b"));
