@@ -33,19 +33,17 @@ class StorageHangDetectorTest {
 
   @Test
   void leaderThatCannotReadItsUncommittedEntriesStepsDown() {
-    cluster.getBroker(2).flushThread.pause();
-    cluster.getBroker(3).flushThread.pause();
+    leader.isIsolated = true;
     leader.readThread.pause();
     RowStore store = leader.findService(SHARD_ID).context.store();
-    for (int index = 0; index < 30; index++) {
-      store.put(RowKey.of(UNUSED_TABLE, 0), ByteString.copyFrom(new byte[100]));
-      cluster.advanceMs(2);
-    }
-    cluster.getBroker(2).flushThread.resume();
-    cluster.getBroker(3).flushThread.resume();
+    int uncachedBytes = 2 * (int) TestCluster.SETTINGS.raft().maxCachedBytes();
+    store.put(RowKey.of(UNUSED_TABLE, 0), ByteString.copyFrom(new byte[uncachedBytes]));
+    store.requestCommit();
+    cluster.advanceMs(150);
+    leader.isIsolated = false;
 
     cluster.advanceMs(9000);
-    assertThat(leader.listReplicas().get(0).role()).isEqualTo(ReplicaStatus.Role.LEADER);
+    assertThat(leader.listReplicas().get(0).stall()).isEqualTo(ReplicaStatus.Stall.COMMIT);
     cluster.advanceMs(5000);
 
     assertThat(leader.listReplicas().get(0).leaderId()).isIn(2, 3);

@@ -1,6 +1,7 @@
 package dev.tiller.storage.wal;
 
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.file.BlockFile;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.RecordReader.DecodedRecord;
 import java.io.IOException;
@@ -37,6 +38,9 @@ final class WalRecovery {
   private final RecordReader reader;
   private long tornEndPosition;
 
+  /** The position of the last batch if it is intact, and otherwise the end of the log. */
+  private long rewritePosition;
+
   WalRecovery(WalSettings settings, FileSystem fileSystem, SegmentFiles files) {
     this.settings = settings;
     this.fileSystem = fileSystem;
@@ -56,6 +60,7 @@ final class WalRecovery {
     long position = result.endPosition();
     endMarker.verifyEnd(position, handler);
     handler.onReplayEnded(manifest.getReleasedPosition(), position);
+    rewriteRange(rewritePosition, position);
     // The next batch gets the same stamp, so leftovers would make a second tear look like
     // corruption.
     if (tornEndPosition > position) {
@@ -69,15 +74,18 @@ final class WalRecovery {
   Result readRecords(RecordHandler handler) throws IOException {
     List<Long> replayCandidates = new ArrayList<>();
     long position = manifest.replayPosition();
+    rewritePosition = position;
     while (position < manifest.getEndPosition()) {
       List<DecodedRecord> records = new ArrayList<>();
       long nextPosition;
       try {
         nextPosition = readBatch(position, records);
+        rewritePosition = nextPosition == position ? rewritePosition : position;
       } catch (CorruptionException damage) {
         handler.onDamagedBatch(damage);
         records.clear();
         nextPosition = new BatchSalvage(manifest, reader, handler).salvageBatch(position);
+        rewritePosition = nextPosition;
       }
       if (nextPosition == position) {
         break;
@@ -161,6 +169,27 @@ final class WalRecovery {
     }
     if (stamp > batchPosition && stamp <= sector && stamp % settings.blockBytes() == 0) {
       throw createCorruption(batchPosition, "is damaged and precedes the batch at " + stamp);
+    }
+  }
+
+  /**
+   * Writes the last batch again, unchanged. After a failed sync, Linux keeps its pages readable but
+   * marks them clean, so no later sync would make them durable.
+   */
+  private void rewriteRange(long startPosition, long endPosition) throws IOException {
+    ByteBuffer buffer = fileSystem.allocateBuffer(settings.bufferBytes());
+    long position = startPosition;
+    while (position < endPosition) {
+      Segment segment = manifest.findSegment(position);
+      BlockFile file = files.getFile(segment);
+      long partEnd = Math.min(endPosition, segment.getEndPosition());
+      while (position < partEnd) {
+        int length = (int) Math.min(buffer.capacity(), partEnd - position);
+        files.readBlocks(segment, position, buffer.clear().limit(length));
+        file.write(buffer.clear().limit(length), position - segment.startPosition());
+        position += length;
+      }
+      file.sync();
     }
   }
 

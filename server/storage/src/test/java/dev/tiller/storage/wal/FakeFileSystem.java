@@ -5,6 +5,7 @@ import dev.tiller.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -142,6 +143,7 @@ final class FakeFileSystem implements FileSystem {
     /** Reads from this offset on succeed without the disk. */
     long cachedOffset = Long.MAX_VALUE;
 
+    private final BitSet droppedOffsets = new BitSet();
     private byte[] durable = new byte[0];
 
     @Override
@@ -168,12 +170,24 @@ final class FakeFileSystem implements FileSystem {
       interceptor.beforeOperation(endOffset > content.length ? Operation.EXTEND : Operation.WRITE);
       content = Arrays.copyOf(content, Math.max(content.length, endOffset));
       source.get(content, (int) offset, source.remaining());
+      droppedOffsets.clear((int) offset, endOffset);
     }
 
     @Override
     public void sync() throws IOException {
       interceptor.beforeOperation(Operation.SYNC);
+      byte[] previous = durable;
       durable = content.clone();
+      droppedOffsets.stream().forEach(offset -> durable[offset] = previous[offset]);
+    }
+
+    /**
+     * Marks the unsynced bytes as clean without writing them, as Linux does after a failed sync.
+     */
+    void dropDirtyBytes() {
+      for (int offset = 0; offset < durable.length; offset++) {
+        droppedOffsets.set(offset, content[offset] != durable[offset]);
+      }
     }
 
     @Override

@@ -186,6 +186,18 @@ class WalRecoveryTest {
     assertThat(fixture.reopenLog()).containsOnlyKeys(position);
   }
 
+  @Test
+  void replayedRecordsAreDurableEvenIfTheirSyncFailed() {
+    long position = fixture.appendRecord(200);
+    fixture.flushTasks.remove().run();
+    fixture.fileSystem.files.values().forEach(FakeFileSystem.FakeFile::dropDirtyBytes);
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+
+    fixture.fileSystem.losePower(fixture.random, SETTINGS.sectorBytes());
+
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+  }
+
   private void zeroSector(long position) {
     Segment segment = fixture.findSegment(position);
     int offset =

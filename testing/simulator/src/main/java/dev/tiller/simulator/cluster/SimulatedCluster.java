@@ -154,7 +154,7 @@ public final class SimulatedCluster {
     return replicaCount;
   }
 
-  BrokerSettings getSettings() {
+  public BrokerSettings getSettings() {
     return shared.settings();
   }
 
