@@ -7,13 +7,16 @@
 The connection of a later page closed after its headers. The SDK returned the empty body as a page without a continuation token, and the newest IDs sort last.
 S3's documentation warns that status 200 may come with invalid XML. `ResponseCheck` now fails an attempt whose response lacks a field that S3 always returns, and the SDK repeats it.
 
-**Test.** `S3FaultTest.incompletePageOfAListingIsRequestedAgain`.
+The Apache client notices the short body itself, but the SDK did not retry that exception, so such bodies are read within the HTTP call.
+
+**Tests.** `S3FaultTest`: `incompletePageOfAListingIsRequestedAgain` and the test after it.
 
 ## A fast clock
 
 An ID was the wall clock's time, so one backup under a fast clock sorted above all later ones. The controller also kept the highest time, so `tiller_backup_age_seconds` stayed at 0.
 
-**Fix.** A backup or recovery takes an ID above all in its location, and its manifest keeps the clock's time. The controller keeps the time of the last backup, and a time in the future counts by its distance.
+**Fix.** A backup or recovery takes an ID above all in its location, and its manifest keeps the clock's time. A stored time in the future counts by its distance, and the next backup replaces it.
+Replacing any stored time was wrong, since a late copy of an earlier report then lowered it.
 The IDs of release 0.4 may be out of order already. If the highest ID has a data format below 5, `BackupSelection` compares its cut number with those of the next 32, and refuses to choose if one is later.
 
 | Option | Assessment |

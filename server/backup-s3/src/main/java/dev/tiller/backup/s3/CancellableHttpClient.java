@@ -1,14 +1,18 @@
 package dev.tiller.backup.s3;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import software.amazon.awssdk.core.exception.AbortedException;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
 
 /** Lets another thread end the requests of a blocking client. Thread-safe. */
 final class CancellableHttpClient implements SdkHttpClient {
@@ -41,7 +45,7 @@ final class CancellableHttpClient implements SdkHttpClient {
           if (isCancelled) {
             throw AbortedException.create("the request was cancelled");
           }
-          return prepared.call();
+          return readUnlessDownload(request.httpRequest(), prepared.call());
         } finally {
           runningRequests.remove(prepared);
         }
@@ -57,5 +61,26 @@ final class CancellableHttpClient implements SdkHttpClient {
   @Override
   public void close() {
     delegate.close();
+  }
+
+  /**
+   * The SDK retries a connection that fails within the HTTP call, but not one that fails while it
+   * parses a body. {@link ResumingStream} handles the download of an object.
+   */
+  private static HttpExecuteResponse readUnlessDownload(
+      SdkHttpRequest request, HttpExecuteResponse response) throws IOException {
+    boolean isDownload =
+        request.method() == SdkHttpMethod.GET
+            && request.firstMatchingRawQueryParameter("list-type").isEmpty()
+            && response.httpResponse().isSuccessful();
+    if (isDownload || response.responseBody().isEmpty()) {
+      return response;
+    }
+    try (InputStream body = response.responseBody().get()) {
+      return HttpExecuteResponse.builder()
+          .response(response.httpResponse())
+          .responseBody(AbortableInputStream.create(new ByteArrayInputStream(body.readAllBytes())))
+          .build();
+    }
   }
 }

@@ -79,6 +79,21 @@ class S3FaultTest {
   }
 
   @Test
+  void listingWhoseConnectionClosesAfterTheHeadersIsRequestedAgain() throws IOException {
+    responses.add(
+        exchange -> {
+          exchange.sendResponseHeaders(200, 500);
+          exchange.getResponseBody().flush();
+          exchange.getResponseBody().close();
+        });
+    addResponse(200, formatPage("new", "<IsTruncated>false</IsTruncated>"));
+
+    try (BackupLocation location = openLocation(LONG_TIMEOUT)) {
+      assertThat(location.listDirectories()).containsExactly("new");
+    }
+  }
+
+  @Test
   void uploadOutlastsErrorsAndASuccessWithoutAnEntityTag() throws IOException {
     for (int status : List.of(200, 500, 503, 500, 502)) {
       addResponse(status, "");

@@ -53,9 +53,13 @@ final class CutRounds {
     store.runWhenDurable(() -> startRound(call, cutNumber));
   }
 
-  /** Stores the time of the last complete backup. A higher stored one came from a wrong clock. */
+  /**
+   * Stores the time of a complete backup, unless a later one is known. One in the future came from
+   * a wrong clock.
+   */
   void recordBackup(long createdAtMs) {
-    if (createdAtMs != metadata.getCluster().getLastBackupCreatedAtMs()) {
+    long storedMs = metadata.getCluster().getLastBackupCreatedAtMs();
+    if (createdAtMs > storedMs || storedMs > loop.getWallClockMs()) {
       store.putCluster(metadata.getCluster().toBuilder().setLastBackupCreatedAtMs(createdAtMs));
     }
   }
