@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -103,6 +104,9 @@ public final class OutboxRelay {
         END IF;
       END $$
       """;
+
+  private static final String READ_LOWER_SEQUENCE =
+      "SELECT last_sequence FROM outbox_counter WHERE last_sequence < ?";
 
   private static final String READ_STOP_REASON =
       "SELECT stop_reason FROM outbox_counter WHERE stop_reason IS NOT NULL";
@@ -216,21 +220,27 @@ public final class OutboxRelay {
   private final Connection database;
   private final UUID relayId;
 
+  /** The expired epochs that this process has found not to be behind Tiller. */
+  private final Set<Long> checkedEpochs;
+
   /** The {@code xmin} of the relay's last write to the counter. */
   private String counterVersion = "";
 
-  private OutboxRelay(TillerClient client, Connection database, UUID relayId) {
+  private OutboxRelay(
+      TillerClient client, Connection database, UUID relayId, Set<Long> checkedEpochs) {
     this.client = client;
     this.database = database;
     this.relayId = relayId;
+    this.checkedEpochs = checkedEpochs;
   }
 
   public static void main(String[] arguments) throws InterruptedException {
     UUID relayId = UUID.randomUUID();
+    Set<Long> checkedEpochs = new HashSet<>();
     try (TillerClient client = connectClient(arguments[0])) {
       while (true) {
         try (Connection database = connectDatabase(arguments[1])) {
-          new OutboxRelay(client, database, relayId).runEpochs();
+          new OutboxRelay(client, database, relayId, checkedEpochs).runEpochs();
         } catch (SQLException | TillerException | CompletionException failure) {
           LOGGER.warning("Retrying in " + RETRY_DELAY_MS + " ms after " + failure);
           Thread.sleep(RETRY_DELAY_MS);
@@ -284,11 +294,46 @@ public final class OutboxRelay {
   }
 
   private void runEpoch(String name, long previousEpoch) throws SQLException, InterruptedException {
-    NamedProducer producer = awaitResult(client.openProducerAsync(name, previousEpoch));
+    NamedProducer producer;
+    try {
+      producer = awaitResult(client.openProducerAsync(name, previousEpoch));
+    } catch (TillerException failure) {
+      if (failure.getCode() == ErrorCode.SESSION_EXPIRED && stopIfBehind(name, previousEpoch)) {
+        return;
+      }
+      throw failure;
+    }
     try {
       if (startEpoch(producer)) {
         relayRows(producer);
       }
+    } finally {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  /**
+   * Stops all relays if Tiller has sends that the database lacks, as after a restore of both.
+   * Resetting the name would erase that evidence. Each epoch is checked once, because the open
+   * would interfere with the operator's reset.
+   */
+  private boolean stopIfBehind(String name, long expiredEpoch)
+      throws SQLException, InterruptedException {
+    if (checkedEpochs.contains(expiredEpoch)) {
+      return false;
+    }
+    NamedProducer producer = awaitResult(client.openProducerAsync(name, 0));
+    try {
+      long savedSequence = producer.getInitialSequence() - 1;
+      boolean isBehind =
+          (savedSequence > 0 && producer.getPreviousSendEpoch() > expiredEpoch)
+              || !executeSql(READ_LOWER_SEQUENCE, savedSequence).isEmpty();
+      if (isBehind) {
+        startEpoch(producer);
+      } else {
+        checkedEpochs.add(expiredEpoch);
+      }
+      return isBehind;
     } finally {
       producer.close(Duration.ZERO);
     }

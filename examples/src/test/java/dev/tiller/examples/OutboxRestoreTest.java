@@ -37,6 +37,25 @@ class OutboxRestoreTest extends OutboxFixture {
     assertStoredRows(QUEUE, 150);
   }
 
+  /** The reset leaves the name as a restore of Tiller does: a higher sequence, and no old epoch. */
+  @Test
+  void relayStopsIfItsEpochHasExpiredAndTillerIsAhead() throws Exception {
+    startRelay();
+    insertRows(QUEUE, 1, 2);
+    awaitOutboxSize(0);
+    stopRelays();
+    admin.getProducerAdmin().deleteProducer(PRODUCER, readEpoch()).join();
+    broker.getClient().getLowLevelClient().resetProducer(PRODUCER, 8).join();
+    insertRows(QUEUE, 3, 7);
+
+    startRelay();
+
+    awaitLogLine("stopped because Tiller has sequence 7, but the database only 2");
+    postgres.resumeStoppedRelay();
+    assertThat(countHeldRows()).isEqualTo(5);
+    assertStoredRows(QUEUE, 2);
+  }
+
   @Test
   void unsentRowsOfARestoredDumpWaitForTheOperator() throws Exception {
     insertRows(QUEUE, 1, 5);
