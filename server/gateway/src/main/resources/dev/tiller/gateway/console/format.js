@@ -8,6 +8,17 @@ export const formatDuration = (milliseconds) => formatQuantity(milliseconds, DUR
 export const formatSize = (byteCount) => formatQuantity(byteCount, SIZE_UNITS);
 export const formatEnum = (name) => name[0] + name.slice(1).toLowerCase().replaceAll("_", " ");
 
+/** Rounds nothing, as a setting requires. */
+export function formatExactDuration(milliseconds) {
+  let remainder = milliseconds;
+  const terms = Object.entries(DURATION_UNITS).flatMap(([unit, factor]) => {
+    const count = Math.floor(remainder / factor);
+    remainder %= factor;
+    return count ? [`${count}\u00a0${unit}`] : [];
+  });
+  return terms.join(" ") || formatDuration(0);
+}
+
 /** Escapes control and invisible characters, other than line feeds, and so also backslashes. */
 export function escapeText(text) {
   return text.replace(/[\\\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800\ufffc]/gu, escapeCharacter);
@@ -29,11 +40,17 @@ export function unescapeLine(text) {
   );
 }
 
-/** Shows each byte of a body that is not UTF-8 as an ASCII character or an escape. */
+/**
+ * Returns a body's `text` and whether it `hasEscapes`. It has none unless a character needs one. Each byte of a body
+ * that is not UTF-8 becomes an ASCII character or an escape.
+ */
 export function formatBody(message) {
-  return "body" in message
-    ? escapeText(message.body)
-    : atob(message.body_base64).replace(/\\|[^ -~]/g, escapeCharacter);
+  if (!("body" in message)) {
+    return { text: atob(message.body_base64).replace(/\\|[^ -~]/g, escapeCharacter), hasEscapes: true };
+  }
+  const escaped = escapeText(message.body);
+  const hasEscapes = escaped !== message.body.replaceAll("\\", "\\\\");
+  return { text: hasEscapes ? escaped : message.body, hasEscapes };
 }
 
 function escapeCharacter(character) {

@@ -49,12 +49,12 @@ export function createKeysSection(queue, selectedKey, repairs) {
         {
           Key: (key) => renderKey(queue, key),
           Status: ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
+          Actions: (key) => (key.failed_attempts > 0 && key.status !== "LEASED" ? renderActions(key, repairHead) : ""),
           Reason: explainStatus,
           Messages: (key) => formatNumber(key.message_count),
           Age: (key) => formatDuration(key.head_age_ms),
           "Failed attempts": (key) => key.failed_attempts,
           "Last error": (key) => createElement("pre", {}, escapeText(key.last_error)),
-          Actions: (key) => (key.failed_attempts > 0 && key.status !== "LEASED" ? renderActions(key, repairHead) : ""),
         },
         (key) => (key.key === null ? `message ${key.head_message_id}` : `key ${key.key}`),
       ),
@@ -73,20 +73,32 @@ export function createKeysSection(queue, selectedKey, repairs) {
     }
   }
 
-  /** The text is a displayed key, with escapes. An application's key such as C:\temp is found too. */
-  async function resolveKey(text) {
+  /**
+   * Returns the route of a displayed key, with escapes. An application's key such as C:\temp is found too, and the ID
+   * of a parked or failing message.
+   */
+  async function resolveText(text) {
     const hasMessages = (key) =>
       callApi("GET", path, { key }).then(
         (page) => page.keys[0].status !== "EMPTY",
         () => false,
       );
     const key = unescapeLine(text);
-    return key !== text && !(await hasMessages(key)) && (await hasMessages(text)) ? text : key;
+    if (!text || (await hasMessages(key))) {
+      return { key };
+    } else if (key !== text && (await hasMessages(text))) {
+      return { key: text };
+    }
+    const message = text.replace(/^\(unkeyed\) /, "");
+    return callApi("GET", `${formatQueuePath(queue)}/messages`, { message_id: message }).then(
+      () => ({ message }),
+      () => ({ key }),
+    );
   }
 
   async function onsubmit(event) {
     event.preventDefault();
-    location.hash = new URLSearchParams({ page: "queue", queue, key: await resolveKey(keyInput.value) });
+    location.hash = new URLSearchParams({ page: "queue", queue, ...(await resolveText(keyInput.value)) });
   }
 
   return createSection(
@@ -125,7 +137,7 @@ function renderActions(key, repairHead) {
 function explainStatus(key) {
   switch (key.status) {
     case "EMPTY":
-      return "It has no messages.";
+      return "It has no messages. An ID finds a message only while that is parked or failing.";
     case "DELAYED":
       return `It has only delayed messages. The first is due in ${formatDuration(key.remaining_ms)}.`;
     case "READY":

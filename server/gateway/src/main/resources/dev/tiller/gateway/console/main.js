@@ -3,6 +3,7 @@
 import { getToken, isWellFormedToken, switchToken } from "./api.js";
 import { createClusterPage } from "./cluster-page.js";
 import { createAlert, createElement, createNote, createSection } from "./dom.js";
+import { getPageState, setPageState } from "./pager.js";
 import { createQueuePage } from "./queue-page.js";
 import { createQueuesPage } from "./queues-page.js";
 import { createTopicPage, createTopicsPage } from "./topic-pages.js";
@@ -22,6 +23,11 @@ function showPage() {
   main.replaceChildren(...createPage(route));
   document.title = `${main.querySelector("h1").textContent} · Tiller`;
   signOutButton.hidden = !getToken();
+  // The browser keeps the position when only the fragment changes, which can put a button under the pointer.
+  if (!getPageState("visited")) {
+    setPageState("visited", true);
+    scrollTo(0, 0);
+  }
 }
 
 function showTokenForm() {

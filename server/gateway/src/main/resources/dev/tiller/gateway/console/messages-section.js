@@ -30,7 +30,15 @@ export function createMessagesSection(queue, { key, messageId }, repairs) {
   async function loadMessages() {
     const after = pager.getCursor();
     const query = messageId ? { message_id: messageId } : { ...(key && { key }), after, limit: PAGE_SIZE };
-    const page = await callApi("GET", `${formatQueuePath(queue)}/messages`, query);
+    const page = await callApi("GET", `${formatQueuePath(queue)}/messages`, query).catch((error) => {
+      if (!messageId || error.code !== "NOT_FOUND") {
+        throw error;
+      }
+      return null;
+    });
+    if (!page) {
+      return [createNote(`Message ${messageId} is no longer parked or failing.`)];
+    }
     return [
       createTable(page.messages, after ? "No more messages." : "No messages.", {
         "Message ID": (message) => message.message_id,
@@ -51,9 +59,10 @@ export function createMessagesSection(queue, { key, messageId }, repairs) {
   }
 
   function renderBody(message) {
-    const text = formatBody(message);
+    const { text, hasEscapes } = formatBody(message);
+    const note = createNote(hasEscapes ? "Shown with escapes" : "");
     if (text.length <= PREVIEW_LENGTH || expandedIds.has(message.message_id)) {
-      return createElement("pre", { className: "whole" }, text);
+      return createElement("div", {}, createElement("pre", { className: "whole" }, text), note);
     }
     function onclick() {
       expandedIds.add(message.message_id);
@@ -63,6 +72,7 @@ export function createMessagesSection(queue, { key, messageId }, repairs) {
       "div",
       {},
       createElement("pre", {}, `${text.slice(0, PREVIEW_LENGTH)}…`),
+      note,
       createElement("button", { onclick }, "Show the whole body"),
     );
   }

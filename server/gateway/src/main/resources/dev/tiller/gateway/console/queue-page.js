@@ -2,7 +2,7 @@ import { createActionsSection } from "./actions-section.js";
 import { callApi, formatQueuePath } from "./api.js";
 import { TimeChart } from "./chart.js";
 import { createElement, createFigures, createSection, createTable, updateChildren } from "./dom.js";
-import { escapeText, formatDuration, formatNumber } from "./format.js";
+import { escapeText, formatDuration, formatExactDuration, formatNumber } from "./format.js";
 import { createKeysSection } from "./keys-section.js";
 import { LiveView } from "./live-view.js";
 import { createMessagesSection } from "./messages-section.js";
@@ -68,16 +68,17 @@ function renderCounts(queue) {
 
 function renderSettings(queue) {
   return createTable([queue], "", {
-    Lease: () => formatDuration(queue.lease_ms),
+    Lease: () => formatExactDuration(queue.lease_ms),
     "Maximum attempts": () => queue.max_attempts,
-    "Retry backoff": () => `${formatDuration(queue.retry_backoff_ms)} to ${formatDuration(queue.max_retry_backoff_ms)}`,
+    "Retry backoff": () =>
+      `${formatExactDuration(queue.retry_backoff_ms)} to ${formatExactDuration(queue.max_retry_backoff_ms)}`,
     "Maximum depth": () => (queue.max_depth ? formatNumber(queue.max_depth) : "unlimited"),
     "Dead-letter queue": () => (queue.dead_letter_queue ? createQueueLink(queue.dead_letter_queue) : "none"),
-    "State TTL": () => (queue.state_ttl_ms ? formatDuration(queue.state_ttl_ms) : "unlimited"),
-    "Message TTL": () => (queue.message_ttl_ms ? formatDuration(queue.message_ttl_ms) : "unlimited"),
+    "State TTL": () => (queue.state_ttl_ms ? formatExactDuration(queue.state_ttl_ms) : "unlimited"),
+    "Message TTL": () => (queue.message_ttl_ms ? formatExactDuration(queue.message_ttl_ms) : "unlimited"),
     "Deliveries per second": () =>
       queue.max_deliveries_per_s ? formatNumber(queue.max_deliveries_per_s) : "unlimited",
-    "Idempotency window": () => formatDuration(queue.idempotency_window_ms),
+    "Idempotency window": () => formatExactDuration(queue.idempotency_window_ms),
     "Deletion protection": () => (queue.deletion_protection ? "on" : "off"),
     Shards: () => queue.shard_count,
   });

@@ -1,6 +1,6 @@
 import { callApi } from "./api.js";
 import { createElement, createLink, createNote, createSection, createTable } from "./dom.js";
-import { escapeLine, formatDuration } from "./format.js";
+import { escapeLine, formatExactDuration } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager } from "./pager.js";
 import { createQueueLink } from "./queue-table.js";
@@ -15,7 +15,7 @@ export function createTopicsPage() {
     const table = createTable(page.topics, "There is no topic.", {
       Topic: ({ name }) => createLink(name, { page: "topic", topic: name }),
       Subscriptions: (topic) => topic.subscription_count,
-      "Idempotency window": (topic) => formatDuration(topic.idempotency_window_ms),
+      "Idempotency window": (topic) => formatExactDuration(topic.idempotency_window_ms),
     });
     return [table, pager.renderControls(page)];
   }, VIEW_OPTIONS);

@@ -174,6 +174,59 @@ class ConsoleReportTest {
   }
 
   @Test
+  void messageIsFoundByItsIdAndItsDiscardIsNoError() {
+    String body = "{\"path\": \"C:\\\\temp\"}";
+    String messageId = parkMessage(null, body);
+
+    browser.typeText("Key", messageId + "\n");
+    browser.waitForText("All messages", body);
+    confirmAction("Discard");
+
+    browser.waitForText("is no longer parked or failing");
+    assertThat(browser.readText()).doesNotContain("NOT_FOUND");
+  }
+
+  @Test
+  void pageOfAMessageStartsAtItsTop() {
+    String messageId = parkMessage(null, "");
+    browser.waitForText("Discard");
+    browser.runScript("document.body.style.minHeight = '5000px'; scrollTo(0, 200)");
+
+    browser.clickElement("(unkeyed) " + messageId);
+
+    browser.waitForText("All messages");
+    assertThat(browser.runScript("return scrollY")).isEqualTo(0L);
+  }
+
+  @Test
+  void settingIsNotRounded() {
+    client
+        .getAdminClient()
+        .putQueue(queue, QueueOptions.DEFAULT.withMessageTtl(Duration.ofHours(25)))
+        .join();
+
+    browser.waitForPattern("1.d 1.h");
+  }
+
+  @Test
+  void repairButtonsDoNotCoverTheError() {
+    parkMessage("k".repeat(40), "");
+    browser.waitForText("Discard");
+    try {
+      browser.setViewportWidth(800);
+      assertThat(
+              browser.runScript(
+                  """
+                  const [actions, error] = ['Actions', 'Last error'].map((heading) =>
+                    document.querySelector(`td[data-heading='${heading}']`).getBoundingClientRect());
+                  return actions.left < error.right - 1 && error.left < actions.right - 1"""))
+          .isEqualTo(false);
+    } finally {
+      browser.restoreViewport();
+    }
+  }
+
+  @Test
   void repairButtonsAreVisibleAtEveryWidth() {
     parkMessage("k".repeat(40), "");
     browser.waitForText("Discard");
