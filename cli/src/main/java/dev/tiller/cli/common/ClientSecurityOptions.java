@@ -2,6 +2,7 @@ package dev.tiller.cli.common;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import dev.tiller.client.ClientBuilder;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -47,6 +48,10 @@ public class ClientSecurityOptions {
       return readVariable("TILLER_TOKEN").orElse("");
     }
     byte[] content = InputFiles.readBytes(tokenFile, MAX_TOKEN_FILE_BYTES);
+    if (Bytes.contains(content, (byte) 0)) {
+      throw new IllegalArgumentException(
+          InputFiles.describeFile(tokenFile) + " has zero bytes, as in UTF-16; save it as UTF-8");
+    }
     String token = new String(content, UTF_8).replace("\uFEFF", "").strip();
     TypedText.requireVisibleText(InputFiles.describeFile(tokenFile), token);
     return token;

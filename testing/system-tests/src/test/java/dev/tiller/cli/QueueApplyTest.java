@@ -7,6 +7,7 @@ import dev.tiller.localcluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -226,6 +227,14 @@ class QueueApplyTest {
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.error()).contains(cause);
+  }
+
+  @Test
+  void tokenFileInUtf16IsRefusedWithItsEncoding() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("token"), "secret\r\n", StandardCharsets.UTF_16);
+
+    assertThat(runCommand("queue list --token-file " + file).error()).contains("UTF-16");
   }
 
   /** In {@code catalog}, single quotes stand for double quotes. */

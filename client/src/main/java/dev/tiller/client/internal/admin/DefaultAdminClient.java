@@ -499,14 +499,28 @@ public final class DefaultAdminClient implements AdminClient {
   /** Runs a request that changes nothing. */
   public <T> CompletableFuture<T> readController(
       ControllerRequest.Builder request, Function<ControllerResponse, T> converter) {
+    return readController(FeatureLevel.V3, "", request, converter);
+  }
+
+  /** Does the same for a request that needs {@code featureLevel}. */
+  <T> CompletableFuture<T> readController(
+      int featureLevel,
+      String feature,
+      ControllerRequest.Builder request,
+      Function<ControllerResponse, T> converter) {
     return ClientCall.start(
         context,
         operation ->
-            callController(
-                operation,
-                request,
-                operation.afterRead(
-                    response -> operation.complete(converter.apply(response.getController())))));
+            operation.requireFeatureLevel(
+                featureLevel,
+                feature,
+                () ->
+                    callController(
+                        operation,
+                        request,
+                        operation.afterRead(
+                            response ->
+                                operation.complete(converter.apply(response.getController()))))));
   }
 
   private CompletableFuture<Void> writeController(ControllerRequest.Builder request) {

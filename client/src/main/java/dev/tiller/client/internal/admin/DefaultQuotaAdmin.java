@@ -47,6 +47,8 @@ final class DefaultQuotaAdmin implements QuotaAdmin {
   @Override
   public CompletableFuture<List<QuotaInfo>> listQuotas() {
     return admin.readController(
+        FeatureLevel.V4,
+        "a quota",
         ControllerRequest.newBuilder().setListQuotas(ListQuotas.getDefaultInstance()),
         response ->
             response.getQuotaList().getQuotasList().stream()

@@ -86,9 +86,14 @@ final class ShardConversions {
         sumCounts(parts, ShardQueueStats::getExpiredTotal));
   }
 
-  /** A broker of the previous release has no such count, and 0 would stop a queue's workers. */
+  /**
+   * A broker of release 0.3 has no such count. All its ready messages may have one key, and 0 would
+   * stop a queue's workers.
+   */
   private static long estimateDeliverableKeys(ShardQueueStats part) {
-    return part.hasDeliverableKeyCount() ? part.getDeliverableKeyCount() : part.getReadyCount();
+    return part.hasDeliverableKeyCount()
+        ? part.getDeliverableKeyCount()
+        : Long.signum(part.getReadyCount());
   }
 
   static KeyInfo toKeyInfo(KeyDescription key) {

@@ -64,6 +64,8 @@ final class TokenRequests {
   /** Without a second secret, the request only waits for an earlier revocation to take effect. */
   private CompletableFuture<Void> revokeSecret(String name, ToLongFunction<TokenEntry> selector) {
     return admin.writeAfterRead(
+        FeatureLevel.V4,
+        "a token's second secret",
         createGetToken(name),
         response -> {
           TokenEntry token = response.getToken();
@@ -74,7 +76,7 @@ final class TokenRequests {
           }
           return ControllerRequest.newBuilder().setRevokeTokenSecret(request);
         },
-        () -> {});
+        () -> null);
   }
 
   CompletableFuture<Void> revokeToken(String name) {

@@ -41,6 +41,17 @@ class UpgradeScenarioTest {
         .hasMessageContaining("tiller cluster upgrade");
   }
 
+  /** A broker of release 0.3 would call these requests invalid. */
+  @Test
+  void quotasAndTheEndOfARotationNeedTheirLevel() {
+    Pipeline pipeline = createPipeline(FeatureLevel.V3);
+
+    assertThat(pipeline.awaitErrorCode(pipeline.getAdmin().getQuotaAdmin().listQuotas()))
+        .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+    assertThat(pipeline.awaitErrorCode(pipeline.getAdmin().finishTokenRotation("worker")))
+        .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+  }
+
   @Test
   void upgradeEnablesTheFeaturesForAConnectedClient() {
     Pipeline pipeline = createPipeline(FeatureLevel.V3);
