@@ -26,3 +26,4 @@ The lost deletion had no proof, because a shard could delete rows before the con
 **Cost.** The list is longer, since watermarks link shards and not queues. Handlers choose their outputs, so a link that has not been used since the last merge is unknown.
 
 **Tests.** `QueueEffectsTest`, `InPlaceRecoveryTest.shardThatIsNotIntactIsRebuilt`, `AdminTest.shardLogsTheVersionOfADeletionWhoseRowsItRemoves`.
+`RecoveryScenarioTest` loses disks at random moments in the simulator, recovers in both forms, and compares the list with the clients' record.

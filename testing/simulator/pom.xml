@@ -32,5 +32,11 @@
       <artifactId>tiller-verifier</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tiller</groupId>
+      <artifactId>tiller-recovery</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

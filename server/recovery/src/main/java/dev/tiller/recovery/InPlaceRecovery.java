@@ -19,7 +19,7 @@ import dev.tiller.queue.restore.QueueRowRewriter;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowRewriter;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * A recovery whose new cluster consists of the surviving brokers. It writes only the catalog and
@@ -48,14 +49,22 @@ public final class InPlaceRecovery {
       int keptShardCount,
       int rebuiltShardCount) {}
 
-  private final SecureRandom random = new SecureRandom();
-  private final String clusterId = HexFormat.of().toHexDigits(random.nextLong());
+  private final InstantSource clock;
+  private final RandomGenerator random;
+  private final String clusterId;
   private final Map<Integer, Long> walEndPositions = new TreeMap<>();
   private final ShardLayout layout;
   private final ClusterMetadata metadata;
   private final List<BrokerRecord> brokers;
 
-  InPlaceRecovery(Survey survey, ShardLayout layout, ClusterMetadata metadata) {
+  InPlaceRecovery(
+      Survey survey,
+      ShardLayout layout,
+      ClusterMetadata metadata,
+      RecoveryEnvironment environment) {
+    clock = environment.clock();
+    random = environment.random();
+    clusterId = HexFormat.of().toHexDigits(random.nextLong());
     this.layout = layout;
     this.metadata = metadata;
     requireCondition(
@@ -102,7 +111,7 @@ public final class InPlaceRecovery {
    */
   public String writeFiles(BackupLocation location, Consumer<String> progressListener)
       throws IOException {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = clock.millis();
     RowRewriter.Parameters parameters =
         new RowRewriter.Parameters(nowMs, nowMs, random.nextLong(), random.nextLong());
     String recoveryId = BackupIds.createNextId(location, nowMs, random.nextInt());

@@ -14,7 +14,6 @@ import dev.tiller.recovery.RecoveryReport.AffectedQueue;
 import dev.tiller.recovery.RecoveryReport.LaggingShard;
 import dev.tiller.shard.Row;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -85,8 +84,14 @@ public final class RecoveryPlan {
    */
   public String writeBackup(BackupLocation location, Consumer<String> progressListener)
       throws IOException {
-    long nowMs = System.currentTimeMillis();
-    String backupId = BackupIds.createNextId(location, nowMs, new SecureRandom().nextInt());
+    return writeBackup(location, progressListener, RecoveryEnvironment.SYSTEM);
+  }
+
+  String writeBackup(
+      BackupLocation location, Consumer<String> progressListener, RecoveryEnvironment environment)
+      throws IOException {
+    long nowMs = environment.clock().millis();
+    String backupId = BackupIds.createNextId(location, nowMs, environment.random().nextInt());
     BackupWriter backup = new BackupWriter(location, backupId);
     List<ShardBackup> entries = new ArrayList<>();
     entries.add(
@@ -113,7 +118,11 @@ public final class RecoveryPlan {
    * @throws IllegalArgumentException if the directories need a recovery on empty brokers
    */
   public InPlaceRecovery planInPlace() {
-    return new InPlaceRecovery(survey, layout, catalog.getMetadata());
+    return planInPlace(RecoveryEnvironment.SYSTEM);
+  }
+
+  InPlaceRecovery planInPlace(RecoveryEnvironment environment) {
+    return new InPlaceRecovery(survey, layout, catalog.getMetadata(), environment);
   }
 
   /** Passes the rows of each {@link LaggingShard#exported} shard's replica to {@code sink}. */

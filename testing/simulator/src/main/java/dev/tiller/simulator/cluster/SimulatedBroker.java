@@ -131,6 +131,11 @@ public final class SimulatedBroker {
     return new ListReader(disk.getStore(), new ValueReader(Objects.requireNonNull(wal), () -> {}));
   }
 
+  /** Returns the disk as a tool opens it while the broker is stopped. */
+  public HostStorage createStorage() {
+    return new Storage();
+  }
+
   /** Starts a process unless one is running. */
   public void startProcess() {
     if (process.isAlive() || removed) {
