@@ -16,6 +16,7 @@ import dev.tiller.client.proxy.spi.IdempotentMessage;
 import dev.tiller.client.proxy.spi.PurgeListener;
 import dev.tiller.client.proxy.spi.ResponseBudget;
 import dev.tiller.client.proxy.spi.StaleTicketException;
+import dev.tiller.client.proxy.spi.TimerSupport;
 import dev.tiller.transport.AddressResolver;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.LimitedNetwork;
@@ -101,8 +102,10 @@ public final class ClientGroup implements AutoCloseable {
       String host,
       String queue,
       ReceiveOptions options,
-      boolean confirmsIsolation) {
-    return getOperations(client).receiveForHost(host, queue, options, confirmsIsolation);
+      boolean confirmsIsolation,
+      TimerSupport timerSupport) {
+    return getOperations(client)
+        .receiveForHost(host, queue, options, confirmsIsolation, timerSupport);
   }
 
   /**

@@ -326,15 +326,20 @@ class TimerTest {
   }
 
   @Test
-  void workerOfThePreviousReleaseGetsATimerWithoutItsName() {
+  void workerThatKnowsNoTimersIsRefusedAndLeavesTheTimerToOthers() {
     commitTimers("k", setTimer("k", "deadline", 100));
     failOver(0);
     cluster.loop.advanceMs(200);
 
-    Grant grant = cluster.subscribeWorker(DISPATCH, 1).takeOnlyGrant();
+    TestWorker oldWorker = cluster.subscribeWorker(DISPATCH, 1);
 
-    assertThat(grant.getTimerName()).isEmpty();
-    assertThat(TestWorker.getBodies(List.of(grant))).containsExactly("deadline 100");
+    assertThat(oldWorker.takeGrants()).isEmpty();
+    assertThat(getFailureCode(oldWorker.getSubscription()))
+        .isEqualTo(FailureCode.UNSUPPORTED_VERSION);
+    worker.addCredit(1);
+    Grant grant = worker.takeOnlyGrant();
+    assertThat(grant.getTimerName()).isEqualTo("deadline");
+    assertThat(grant.getAttempt()).isEqualTo(1);
   }
 
   @Test

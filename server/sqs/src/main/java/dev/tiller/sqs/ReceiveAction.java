@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.spi.TimerSupport;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.gateway.json.Utf8;
 import dev.tiller.protocol.Limits;
@@ -102,7 +103,8 @@ final class ReceiveAction {
             request.http().getRemoteHost(),
             queue,
             options.withWaitTime(Duration.ofSeconds(waitS)),
-            /* confirmsIsolation= */ false);
+            /* confirmsIsolation= */ false,
+            TimerSupport.UNSUPPORTED);
     return request
         .http()
         .cancelOnDisconnect(receive)

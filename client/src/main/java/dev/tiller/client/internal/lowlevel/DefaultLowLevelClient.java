@@ -19,6 +19,7 @@ import dev.tiller.client.internal.ProducerIds;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.lease.StagedTimer;
+import dev.tiller.client.proxy.spi.TimerSupport;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
@@ -196,12 +197,16 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<List<Delivery>> receive(String queue, ReceiveOptions options) {
-    return receiveForHost("", queue, options, false);
+    return receiveForHost("", queue, options, false, TimerSupport.SUPPORTED);
   }
 
   /** Receives for a worker at {@code proxiedHost}, or for this process if that is empty. */
   public CompletableFuture<List<Delivery>> receiveForHost(
-      String proxiedHost, String queue, ReceiveOptions options, boolean confirmsIsolation) {
+      String proxiedHost,
+      String queue,
+      ReceiveOptions options,
+      boolean confirmsIsolation,
+      TimerSupport timerSupport) {
     return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkName("queue", queue));
@@ -216,7 +221,8 @@ public final class DefaultLowLevelClient implements LowLevelClient {
           return ClientCall.start(
               context,
               operation ->
-                  new ReceiveCall(context, operation, queue, options, confirmsIsolation)
+                  new ReceiveCall(
+                          context, operation, queue, options, confirmsIsolation, timerSupport)
                       .startCollecting(proxiedHost));
         });
   }

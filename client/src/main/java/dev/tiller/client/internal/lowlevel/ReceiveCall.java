@@ -13,6 +13,8 @@ import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.client.internal.subscription.SubscriptionListener;
 import dev.tiller.client.internal.subscription.SubscriptionSet;
+import dev.tiller.client.proxy.spi.TimerSupport;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.packed.DeliverySize;
 import dev.tiller.protocol.packed.GrantView;
@@ -59,6 +61,7 @@ final class ReceiveCall implements SubscriptionListener, Resource {
   private final ClientCall<List<Delivery>> operation;
   private final String queue;
   private final boolean confirmsIsolation;
+  private final TimerSupport timerSupport;
   private final long waitMs;
   private final int maxGrantCount;
   private final SubscriptionSet subscriptions;
@@ -90,11 +93,13 @@ final class ReceiveCall implements SubscriptionListener, Resource {
       ClientCall<List<Delivery>> operation,
       String queue,
       ReceiveOptions options,
-      boolean confirmsIsolation) {
+      boolean confirmsIsolation,
+      TimerSupport timerSupport) {
     this.context = context;
     this.operation = operation;
     this.queue = queue;
     this.confirmsIsolation = confirmsIsolation;
+    this.timerSupport = timerSupport;
     waitMs = options.waitTime().toMillis();
     int runLength = Math.min(options.maxMessagesPerKey(), options.maxMessages());
     maxGrantCount = options.maxMessages() / runLength;
@@ -193,6 +198,13 @@ final class ReceiveCall implements SubscriptionListener, Resource {
   @Override
   public boolean confirmsIsolation() {
     return confirmsIsolation;
+  }
+
+  @Override
+  public boolean acceptsTimers() {
+    return timerSupport == TimerSupport.SUPPORTED
+        || (timerSupport == TimerSupport.UNKNOWN
+            && context.getRouter().getFeatureLevel() < FeatureLevel.V5);
   }
 
   private void onWaitElapsed() {

@@ -26,4 +26,9 @@ public interface SubscriptionListener {
   default boolean confirmsIsolation() {
     return false;
   }
+
+  /** Returns whether the consumer can tell a timer from an ordinary message. */
+  default boolean acceptsTimers() {
+    return true;
+  }
 }

@@ -312,7 +312,7 @@ public final class SubscriptionSet {
         .setSequence(subscribeSequence)
         .setLeaseMs(leaseMs)
         .setConfirmsIsolation(listener.confirmsIsolation())
-        .setAcceptsTimerNames(true)
+        .setAcceptsTimerNames(listener.acceptsTimers())
         .setMaxRunLength(runLength)
         .setMaxBytes(maxBytesPerShard)
         .setPolling(polling)

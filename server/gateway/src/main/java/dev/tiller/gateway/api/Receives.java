@@ -3,6 +3,7 @@ package dev.tiller.gateway.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.spi.TimerSupport;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.Problem;
 import dev.tiller.gateway.json.JsonOutput;
@@ -22,6 +23,9 @@ final class Receives {
   /** Deliveries wait for at most this part of their lease. */
   private static final int DELAYS_PER_LEASE = 8;
 
+  /** Not a field, which a broker of release 0.4 would refuse. */
+  private static final String ACCEPTS_TIMERS_HEADER = "Tiller-Accepts-Timers";
+
   private Receives() {}
 
   static CompletableFuture<List<Delivery>> startReceive(
@@ -33,7 +37,13 @@ final class Receives {
             request.getRemoteHost(),
             body.queue(),
             body.options(),
-            body.confirmsIsolation()));
+            body.confirmsIsolation(),
+            isUndeclaredWorker(request, body) ? TimerSupport.UNKNOWN : TimerSupport.SUPPORTED));
+  }
+
+  /** The Python and TypeScript workers of every release confirm isolation. */
+  private static boolean isUndeclaredWorker(ApiRequest request, RequestBodies.Receive body) {
+    return body.confirmsIsolation() && !"true".equals(request.findHeader(ACCEPTS_TIMERS_HEADER));
   }
 
   static ObjectNode formatReply(List<Delivery> deliveries) {

@@ -1,8 +1,10 @@
 package dev.tiller.queue.delivery;
 
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.flow.TokenBucket;
 import dev.tiller.queue.lease.IsolatedAttempts;
@@ -357,17 +359,29 @@ final class Dispatcher {
     keys.resumeKey(entry);
   }
 
-  /** Returns the key's queue, or ends the subscription if it may no longer consume from it. */
+  /** Returns the key's queue, or ends the subscription if it may not receive the key's head. */
   private @Nullable QueueDescriptor findPermittedQueue(Subscription subscription, KeyEntry entry) {
     int queueId = entry.queue.queueId;
     QueueDescriptor queue = runtime.catalog.findQueue(queueId);
     Failure failure =
         runtime.checkAccess(subscription.call.getPrincipal(), Principal.Right.CONSUME, queueId);
+    if (failure == null && !subscription.acceptsTimerNames && !entry.getHeadTimerName().isEmpty()) {
+      failure = createTimerRefusal(queue == null ? "" : queue.getName());
+    }
     if (failure != null) {
       accessFailureHandler.accept(subscription, failure);
       return null;
     }
     return queue;
+  }
+
+  private static Failure createTimerRefusal(String queueName) {
+    return Failures.create(
+        FailureCode.UNSUPPORTED_VERSION,
+        ("the next message of queue \"%s\" is a timer, which this consumer would take for an"
+                + " ordinary message; use a current Tiller client, or the HTTP header"
+                + " Tiller-Accepts-Timers: true")
+            .formatted(queueName));
   }
 
   private void writeGrant(
@@ -395,9 +409,13 @@ final class Dispatcher {
     }
 
     GrantWriter writer = responder.addGrant(subscription, run.heapBytes);
-    String timerName = subscription.acceptsTimerNames ? entry.getHeadTimerName() : "";
     writer.startGrant(
-        lease, leaseMs, entry.getFailedAttempts() + 1, isolated, timerName, run.state);
+        lease,
+        leaseMs,
+        entry.getFailedAttempts() + 1,
+        isolated,
+        entry.getHeadTimerName(),
+        run.state);
     for (StoredMessage message : run.messages) {
       writer.addMessage(
           message.originShardId(), message.number(), message.storedAtMs(), message.content());

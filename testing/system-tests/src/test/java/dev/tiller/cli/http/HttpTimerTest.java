@@ -30,6 +30,18 @@ class HttpTimerTest extends HttpFixture {
   }
 
   @Test
+  void workerThatDoesNotDeclareTimersIsRefused() {
+    sendMessage("'key':'k','body':'book'");
+    postLease(receiveMessage(), "commit", "{'set_timers':[{'name':'deadline','delay_ms':0}]}")
+        .expectSuccess();
+
+    http.post(queuePath + "/receive", "{'wait_ms':20000,'confirms_isolation':true}")
+        .expectProblem(503, "UNSUPPORTED_VERSION");
+
+    assertThat(receiveMessage().get("attempt").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void invalidTimersAndDeferralsLeaveTheLeaseValid() {
     sendMessage("'key':'k','body':'book'");
     JsonNode delivery = receiveMessage();
