@@ -73,7 +73,10 @@ export function formatPath(...segments: string[]): string {
 /** Sends requests to one broker until it fails, and then to the next. */
 export class Transport {
   private readonly brokers: Broker[] = [];
-  private readonly headers: Record<string, string> = { "content-type": "application/json" };
+  private readonly headers: Record<string, string> = {
+    "content-type": "application/json",
+    "tiller-accepts-timers": "true",
+  };
   private brokerIndex = 0;
 
   constructor(

@@ -138,7 +138,11 @@ class Transport:
         self._ssl_context = ssl_context
         self._process_id = os.getpid()
         self._closed = False
-        self._headers = {"Content-Type": "application/json", "Accept-Encoding": "identity"}
+        self._headers = {
+            "Content-Type": "application/json",
+            "Accept-Encoding": "identity",
+            "Tiller-Accepts-Timers": "true",
+        }
         if token := (token or "").strip():
             if not (token.isascii() and token.isprintable()):
                 raise ValueError("token must consist of printable ASCII characters")
