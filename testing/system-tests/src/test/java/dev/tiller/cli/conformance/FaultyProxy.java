@@ -41,6 +41,7 @@ final class FaultyProxy implements AutoCloseable {
   record Request(String path, @Nullable String clusterId, String body) {}
 
   private static final String CLUSTER_HEADER = "Tiller-Cluster-Id";
+  private static final String TIMERS_HEADER = "Tiller-Accepts-Timers";
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -102,7 +103,7 @@ final class FaultyProxy implements AutoCloseable {
 
   /** Delivers another copy of a recorded POST request to the broker. */
   void repeatRequest(Request request) {
-    forwardRequest("POST", request.path(), request.body().getBytes(UTF_8));
+    forwardRequest("POST", request.path(), List.of(), request.body().getBytes(UTF_8));
   }
 
   @Override
@@ -130,7 +131,11 @@ final class FaultyProxy implements AutoCloseable {
         return;
       }
       HttpResponse<byte[]> response =
-          forwardRequest(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body);
+          forwardRequest(
+              exchange.getRequestMethod(),
+              exchange.getRequestURI().toString(),
+              exchange.getRequestHeaders().getOrDefault(TIMERS_HEADER, List.of()),
+              body);
       if (action == Action.FORWARD || action == Action.REPLACE_WITH_REFUSAL) {
         exchange
             .getResponseHeaders()
@@ -147,12 +152,13 @@ final class FaultyProxy implements AutoCloseable {
     }
   }
 
-  private HttpResponse<byte[]> forwardRequest(String method, String path, byte[] body) {
-    HttpRequest request =
+  private HttpResponse<byte[]> forwardRequest(
+      String method, String path, List<String> timerHeaders, byte[] body) {
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(brokerUrl + path))
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
-    return CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    timerHeaders.forEach(value -> request.header(TIMERS_HEADER, value));
+    return CLIENT.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
   }
 
   private static void sendProblem(HttpExchange exchange, int status, String code)
