@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProxiedTickets {
   private static final ThreadLocal<@Nullable Ticket> CURRENT = new ThreadLocal<>();
 
+  /** The text of a ticket that is valid only for a creation that can undo no deletion. */
+  public static final String FIRST_CREATION =
+      encodeTicket(Ticket.newBuilder().setFirstCreation(true).build());
+
   private ProxiedTickets() {}
 
   /** Gives the ticket {@code text} to the operations that {@code starter} starts on this thread. */
@@ -33,8 +37,7 @@ public final class ProxiedTickets {
 
   /** Returns the text of a ticket that a request for {@code routeKey} has obtained. */
   static String formatTicket(Ticket ticket, long routeKey) {
-    byte[] bytes = ticket.toBuilder().setRouteKey(routeKey).build().toByteArray();
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    return encodeTicket(ticket.toBuilder().setRouteKey(routeKey).build());
   }
 
   /**
@@ -45,6 +48,10 @@ public final class ProxiedTickets {
     return !ticket.hasRouteKey() || ticket.getRouteKey() == routeKey
         ? ticket
         : Ticket.getDefaultInstance();
+  }
+
+  private static String encodeTicket(Ticket ticket) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(ticket.toByteArray());
   }
 
   private static Ticket parseTicket(String text) {

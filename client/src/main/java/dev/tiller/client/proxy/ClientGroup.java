@@ -126,6 +126,14 @@ public final class ClientGroup implements AutoCloseable {
   }
 
   /**
+   * Makes the creation that {@code starter} starts on this thread fail with a {@link
+   * StaleTicketException} if it could undo a deletion. It needs feature level 5.
+   */
+  public static <T> T startFirstCreation(Supplier<T> starter) {
+    return ProxiedTickets.startWithTicket(ProxiedTickets.FIRST_CREATION, starter);
+  }
+
+  /**
    * Purges from a {@code cursor} that an earlier call has reported, or from the start if that is
    * null.
    */

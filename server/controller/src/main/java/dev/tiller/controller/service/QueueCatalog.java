@@ -277,7 +277,7 @@ final class QueueCatalog {
     int queueNumber = chooseQueueNumber();
     QuotaRegistry.checkNewName(metadata, request.getName());
     barrier.checkNameReusable(request.getName());
-    guard.checkQueueChange(request, ticket);
+    guard.checkCreation(request, ticket);
     guard.recordCreationOrDeletion(request.getName());
 
     configured.getQueueBuilder().setQueueId(RouteKeys.toQueueId(queueNumber));

@@ -152,7 +152,9 @@ final class TopicCatalog {
             .build();
     List<TopicSubscription> subscriptions = listSubscriptions(topic);
     if (!subscriptions.contains(subscription)) {
-      if (subscriptions.removeIf(other -> other.getQueueId() == subscription.getQueueId())) {
+      boolean isReplacement =
+          subscriptions.removeIf(other -> other.getQueueId() == subscription.getQueueId());
+      if (isReplacement) {
         refuseIfCreateOnly(request, "the subscription of " + Topics.describeName(queueName));
       } else if (subscriptions.size() >= Topics.MAX_SUBSCRIPTION_COUNT) {
         throw new RefusalException(
@@ -160,7 +162,12 @@ final class TopicCatalog {
             "%s has reached its limit of %d subscriptions"
                 .formatted(Topics.describeName(name), Topics.MAX_SUBSCRIPTION_COUNT));
       }
-      guard.checkSubscriptionChange(name, queueName, ticket);
+      if (isReplacement
+          || topic.getHasDeletedSubscriptions()
+          || !guard.isFirstCreation(ticket, name)
+          || !guard.isFirstCreation(ticket, queueName)) {
+        guard.checkSubscriptionChange(name, queueName, ticket);
+      }
       subscriptions.add(subscription);
       updateSubscriptions(topic, subscriptions);
     }
@@ -177,8 +184,14 @@ final class TopicCatalog {
     QueueRecord topic = requireTopic(name);
     List<TopicSubscription> subscriptions = listSubscriptions(topic);
     guard.checkSubscriptionChange(name, queueName, ticket);
+    QueueRecord marked =
+        topic.toBuilder()
+            .setHasDeletedSubscriptions(metadata.getFeatureLevel() >= FeatureLevel.V5)
+            .build();
     if (subscriptions.removeIf(subscription -> getQueueName(subscription).equals(queueName))) {
-      updateSubscriptions(topic, subscriptions);
+      updateSubscriptions(marked, subscriptions);
+    } else if (!marked.equals(topic)) {
+      store.putQueue(marked);
     }
     guard.recordSubscription(name, queueName);
   }

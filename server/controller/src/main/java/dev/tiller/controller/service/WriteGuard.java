@@ -67,6 +67,20 @@ final class WriteGuard {
     listSettingObjects(request).forEach(object -> requireTicket(ticket, object));
   }
 
+  /** Like {@link #checkQueueChange}, but a name that was never deleted needs no real ticket. */
+  void checkCreation(PutQueue request, Ticket ticket) {
+    if (!isFirstCreation(ticket, request.getName())) {
+      checkQueueChange(request, ticket);
+    }
+  }
+
+  /** Returns whether {@code ticket} claims a first creation, and no tombstone contradicts it. */
+  boolean isFirstCreation(Ticket ticket, String name) {
+    return ticket.getFirstCreation()
+        && metadata.getTombstones().values().stream()
+            .noneMatch(tombstone -> tombstone.getQueue().getQueue().getName().equals(name));
+  }
+
   /** Each setting is an object, so a stream of declarations cannot starve an update of another. */
   void recordSettings(PutQueue request) {
     listSettingObjects(request).forEach(tickets::recordWrite);

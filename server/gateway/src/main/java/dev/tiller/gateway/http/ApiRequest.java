@@ -11,6 +11,8 @@ import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.gateway.json.BatchInputStream;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.StrictTextInputStream;
+import dev.tiller.protocol.FeatureLevel;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
@@ -153,18 +155,8 @@ public final class ApiRequest {
    * write whose late copy could undo a later one needs {@link #startGuardedWrite} instead.
    */
   public <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> starter) {
-    // After a pause, the end of the connection may wait in the socket behind the request. The loop
-    // polls its sockets between two successive timers.
-    Vertx vertx = context.vertx();
     return mapStaleTicket(
-        vertx
-            .timer(1)
-            .compose(unused -> vertx.timer(1))
-            .toCompletionStage()
-            .thenCompose(
-                unused ->
-                    ClientGroup.startWithBudget(memory, () -> startUnlessDisconnected(starter))),
-        ticket -> GuardProblems.createStaleTicket(context, ticket));
+        startWhenConnected(starter), ticket -> GuardProblems.createStaleTicket(context, ticket));
   }
 
   /**
@@ -177,7 +169,8 @@ public final class ApiRequest {
   }
 
   /**
-   * Starts a write that needs a ticket only if it changes an existing object.
+   * Starts a write that needs a ticket only if it changes an existing object, or creates one that
+   * was deleted.
    *
    * @param creator fails with {@code CONFLICT} instead of making such a change
    */
@@ -186,13 +179,24 @@ public final class ApiRequest {
     if (hasTicket()) {
       return startGuardedWrite(starter);
     }
-    return startWrite(creator)
+    CompletableFuture<Boolean> hasLevel =
+        ClientGroup.requireFeatureLevel(getClient(), FeatureLevel.V5, "a guarded creation")
+            .handle(
+                (unused, failure) ->
+                    failure == null || !isRefusal(failure, ErrorCode.UNSUPPORTED_VERSION));
+    return Future.fromCompletionStage(hasLevel, context.vertx().getOrCreateContext())
+        .toCompletionStage()
+        .thenCompose(
+            isGuarded ->
+                startWhenConnected(
+                    isGuarded ? () -> ClientGroup.startFirstCreation(creator) : creator))
         .exceptionallyCompose(
             failure ->
-                failure.getCause() instanceof TillerException refusal
-                        && refusal.getCode() == ErrorCode.CONFLICT
+                isRefusal(failure, ErrorCode.CONFLICT)
+                        || unwrapFailure(failure) instanceof StaleTicketException
                     ? startGuardedWrite(starter)
-                    : CompletableFuture.failedFuture(failure));
+                    : CompletableFuture.failedFuture(failure))
+        .toCompletableFuture();
   }
 
   /**
@@ -222,6 +226,28 @@ public final class ApiRequest {
         ticket -> GuardProblems.createGuardRequired(context, identity, ticket));
   }
 
+  private <T> CompletionStage<T> startWhenConnected(Supplier<CompletableFuture<T>> starter) {
+    // After a pause, the end of the connection may wait in the socket behind the request. The loop
+    // polls its sockets between two successive timers.
+    Vertx vertx = context.vertx();
+    return vertx
+        .timer(1)
+        .compose(unused -> vertx.timer(1))
+        .toCompletionStage()
+        .thenCompose(
+            unused -> ClientGroup.startWithBudget(memory, () -> startUnlessDisconnected(starter)));
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  private static boolean isRefusal(Throwable failure, ErrorCode code) {
+    return unwrapFailure(failure) instanceof TillerException refusal && refusal.getCode() == code;
+  }
+
   private <T> CompletableFuture<T> startUnlessDisconnected(Supplier<CompletableFuture<T>> starter) {
     if (context.response().closed()) {
       throw new CancellationException();
@@ -236,10 +262,8 @@ public final class ApiRequest {
     return write
         .exceptionallyCompose(
             failure -> {
-              Throwable cause =
-                  failure instanceof CompletionException ? failure.getCause() : failure;
               return CompletableFuture.failedFuture(
-                  cause instanceof StaleTicketException stale
+                  unwrapFailure(failure) instanceof StaleTicketException stale
                       ? problemFactory.apply(stale.getTicket())
                       : failure);
             })

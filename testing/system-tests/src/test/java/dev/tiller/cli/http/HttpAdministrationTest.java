@@ -137,7 +137,7 @@ class HttpAdministrationTest extends HttpFixture {
   private void recreateQueue() {
     HttpCaller other = HttpCaller.forBroker(cluster.getBroker(1));
     other.sendGuarded("DELETE", queuePath, "").expectSuccess();
-    other.put(queuePath, "").expectSuccess();
+    other.sendGuarded("PUT", queuePath, "").expectSuccess();
   }
 
   @Test

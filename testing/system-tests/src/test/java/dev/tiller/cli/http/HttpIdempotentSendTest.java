@@ -71,7 +71,7 @@ class HttpIdempotentSendTest extends HttpFixture {
   void sendFollowsAQueueThatWasCreatedAgain() {
     postMessage(MESSAGE).expectSuccess();
     HttpCaller.forBroker(cluster.getBroker(1)).sendGuarded("DELETE", queuePath, "").expectSuccess();
-    HttpCaller.forBroker(cluster.getBroker(1)).put(queuePath, "").expectSuccess();
+    HttpCaller.forBroker(cluster.getBroker(1)).sendGuarded("PUT", queuePath, "").expectSuccess();
 
     assertThat(postMessage(MESSAGE).expectSuccess().get("duplicate").asBoolean()).isFalse();
     assertThat(readQueueField("stored_total")).isOne();

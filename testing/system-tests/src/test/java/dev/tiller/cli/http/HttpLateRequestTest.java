@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The guards of the administrative requests that can arrive late or repeated. */
 class HttpLateRequestTest extends HttpFixture {
@@ -53,7 +54,7 @@ class HttpLateRequestTest extends HttpFixture {
     assertThat(retryUrl).startsWith(queuePath + "?id=" + readQueueField("id") + "&ticket=");
     http.sendRequest("DELETE", retryUrl, "").await().expectSuccess();
     http.get(queuePath).expectProblem(404, "QUEUE_NOT_FOUND");
-    http.put(queuePath, "").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "").expectSuccess();
 
     http.sendRequest("DELETE", queuePath, "").await().expectProblem(428, "GUARD_REQUIRED");
     http.sendRequest("DELETE", retryUrl, "").await().expectSuccess();
@@ -126,6 +127,50 @@ class HttpLateRequestTest extends HttpFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"/v1/queues/%s-late", "/v1/topics/%s-late", "/v1/topics/%s/subscriptions/%<s"})
+  void copyOfACreationDoesNotUndoADeletion(String pathFormat) {
+    http.put("/v1/topics/" + queue, "").expectSuccess();
+    String path = pathFormat.formatted(queue);
+    http.put(path, "").expectSuccess();
+    http.sendGuarded("DELETE", path, "").expectSuccess();
+
+    http.put(path, "").expectProblem(428, "GUARD_REQUIRED");
+
+    http.sendGuarded("PUT", path, "").expectSuccess();
+    http.put(path, "").expectSuccess();
+  }
+
+  @Test
+  @ExpectedToFail("An open needs no ticket, so its copy counts as a new one")
+  void copyOfAnOpenDoesNotFenceALaterOne() {
+    String body = "{'previous_epoch':" + epoch + "}";
+    http.sendGuarded("POST", producerPath + "/open", body).expectSuccess();
+    epoch =
+        http.sendGuarded("POST", producerPath + "/open", body)
+            .expectSuccess()
+            .get("epoch")
+            .asLong();
+
+    http.post(producerPath + "/open", body);
+
+    sendMessage("'body':''");
+  }
+
+  @Test
+  @ExpectedToFail("A redrive needs no ticket, so its copy counts as a new one")
+  void copyOfARedriveMovesNoLaterMessage() {
+    http.put(queuePath + "-target", "").expectSuccess();
+    String body = "{'target_queue':'" + queue + "-target'}";
+    http.sendGuarded("POST", queuePath + "/redrive", body).expectSuccess();
+    sendMessage("'body':''");
+
+    http.post(queuePath + "/redrive", body);
+
+    assertThat(readQueueField("ready")).isEqualTo(1);
+  }
+
   @Test
   void retryUrlKeepsTheOtherParameters() {
     String purge = queuePath + "/purge?after=&ID=" + readQueueField("id");
@@ -143,7 +188,7 @@ class HttpLateRequestTest extends HttpFixture {
   void requestWithAnIdDoesNotAffectALaterQueueOfTheSameName() {
     String query = "?id=" + readQueueField("id");
     http.sendGuarded("DELETE", queuePath + query, "").expectSuccess();
-    http.put(queuePath, "").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "").expectSuccess();
     sendMessage("'body':''");
 
     http.sendRequest("DELETE", queuePath + query, "").await().expectSuccess();

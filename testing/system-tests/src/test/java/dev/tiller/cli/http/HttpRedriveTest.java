@@ -26,7 +26,7 @@ class HttpRedriveTest extends HttpFixture {
     http.put(deadLetterPath, "").expectSuccess();
     // Unlike an update, a new queue has its settings on every broker from the start.
     http.sendGuarded("DELETE", queuePath, "").expectSuccess();
-    http.put(queuePath, settings).expectSuccess();
+    http.sendGuarded("PUT", queuePath, settings).expectSuccess();
   }
 
   @Test
@@ -79,7 +79,7 @@ class HttpRedriveTest extends HttpFixture {
         .map(field -> reply.at(field).asText())
         .containsExactly("1", "1", "false", "QUEUE_NOT_FOUND");
     postRedrive("{}").expectProblem(404, "QUEUE_NOT_FOUND");
-    http.put(otherPath, "").expectSuccess();
+    http.sendGuarded("PUT", otherPath, "").expectSuccess();
     assertJson(postRedrive("{}").expectSuccess(), "{'message_count':1,'complete':true}");
   }
 

@@ -82,7 +82,7 @@ class HttpTopicTest extends HttpFixture {
   @Test
   void subscriptionEndsWithItsQueue() {
     http.sendGuarded("DELETE", queuePath, "").expectSuccess();
-    http.put(queuePath, "").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "").expectSuccess();
 
     sendToTopic(1, "'body':'dropped'").expectSuccess();
 
