@@ -53,11 +53,14 @@ class RecoveryScenarioTest {
     for (String queue : queues) {
       simulation.pipelines.listKeys(queue).forEach(key -> checkKey(seed, queue, key));
     }
-    if (report.shards().stream().allMatch(shard -> shard.directory() != null)) {
-      assertThat(report.queues())
-          .as("seed %d", seed)
-          .noneMatch(queue -> queue.name().equals(UNLINKED) && queue.loss() == Loss.NONE);
-    }
+    // If a survivor is older than a merge, the deleted watermarks leave every repeat possible.
+    boolean mayHaveMerged = !queues.contains(TEMPORARY);
+    assertThat(report.queues())
+        .filteredOn(queue -> queue.name().equals(UNLINKED) && queue.loss() == Loss.NONE)
+        .as("seed %d", seed)
+        .allMatch(
+            queue ->
+                mayHaveMerged && queue.mayRepeat() && !queue.upstream() && !queue.downstream());
   }
 
   private void checkKey(long seed, String queue, String key) {
