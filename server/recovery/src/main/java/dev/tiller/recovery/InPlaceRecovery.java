@@ -70,7 +70,7 @@ public final class InPlaceRecovery {
     requireCondition(
         layout.getRollbackEvidence() == null, "some directories are older than others");
     requireCondition(
-        metadata.getFeatureLevel() >= FeatureLevel.V4, "the cluster's upgrade was not finalized");
+        metadata.getFeatureLevel() >= FeatureLevel.MAX, "the cluster's upgrade was not finalized");
     for (BrokerRecord broker : metadata.getBrokers()) {
       int brokerId = broker.getBrokerId();
       List<OptionalLong> walEnds = survey.walEndsByBroker.get(brokerId);

@@ -42,7 +42,7 @@ class InPlaceRecoveryTest extends RecoveryFixture {
     spareBroker.cache.addAll(brokers.get(0).cache);
     brokers.add(spareBroker);
     addRecord(
-        MetadataRecord.newBuilder().setCluster(createCluster().setFeatureLevel(FeatureLevel.V4)));
+        MetadataRecord.newBuilder().setCluster(createCluster().setFeatureLevel(FeatureLevel.MAX)));
     for (int id = 4; id <= 6; id++) {
       addRecord(
           MetadataRecord.newBuilder()
@@ -186,7 +186,10 @@ class InPlaceRecoveryTest extends RecoveryFixture {
       case "older than others" -> getReplica(1, 2).committedIndex = 200;
       case "several directories" -> brokers.add(spareBroker);
       case "needs 3 brokers" -> brokers.subList(2, 4).clear();
-      default -> addRecord(MetadataRecord.newBuilder().setCluster(createCluster()));
+      default ->
+          addRecord(
+              MetadataRecord.newBuilder()
+                  .setCluster(createCluster().setFeatureLevel(FeatureLevel.V4)));
     }
 
     assertThatThrownBy(this::recoverInPlace).hasMessageContaining(expectedReason);

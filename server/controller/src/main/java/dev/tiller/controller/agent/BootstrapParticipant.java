@@ -12,6 +12,7 @@ import dev.tiller.controller.wire.LoadBackup;
 import dev.tiller.controller.wire.LoadProgress;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -61,6 +62,7 @@ final class BootstrapParticipant {
         .setNonce(nonce)
         .setLoad(restore.getLoadRequest())
         .setMaxFeatureLevel(context.getSettings().initialFeatureLevel())
+        .setMaxProtocolVersion(ProtocolVersion.MAX)
         .addAllArbiterAddresses(arbiterAddresses)
         .setClusterId(context.getClusterId())
         .setMetadataVersion(context.metadata().getVersion())

@@ -135,6 +135,14 @@ final class ClusterInitialization {
           "it must be named by its advertised address " + promise.getAddress());
       return;
     }
+    if (restore != null && promise.getMaxProtocolVersion() < FeatureLevel.MAX) {
+      // A restored cluster has the highest level, so its members would refuse that broker.
+      failCall(
+          FailureCode.CONFLICT,
+          address,
+          "it runs an earlier release; upgrade it before the restore");
+      return;
+    }
     promises.put(address, promise);
     if (promises.size() < addresses.size()) {
       return;

@@ -16,6 +16,7 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.localcluster.ChildProcess;
 import dev.tiller.localcluster.Directories;
 import dev.tiller.localcluster.LocalBroker;
@@ -115,6 +116,23 @@ class RollingUpgradeTest {
       assertThatThrownBy(admin.upgradeCluster()::join).hasMessageContaining("the previous release");
       verifyMessageFeaturesAreRefused(client);
     }
+  }
+
+  @Test
+  void restoreOnBrokersOfTwoReleasesIsRefused() {
+    String previousClassPath = buildClassPath(RELEASE_4_COMMIT);
+    LocalCluster.Builder builder =
+        LocalCluster.builder(3)
+            .configureBrokers(
+                broker ->
+                    broker.setClassPath(
+                        broker.getIndex() == 2 ? previousClassPath : ChildProcess.getClassPath()))
+            .restoreFrom(
+                RestoreOptions.of(BackupLocation.ofDirectory(directory.toString())),
+                progress -> {});
+
+    assertThatThrownBy(() -> builder.start().close())
+        .hasStackTraceContaining("runs an earlier release");
   }
 
   /** An old leader would answer {@code INVALID_REQUEST}, about a field that nobody set. */
