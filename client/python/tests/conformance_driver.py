@@ -91,6 +91,10 @@ class Driver:
             )
             if message.attempt == 1:
                 time.sleep(int(message.headers.get("sleep_ms", 0)) / 1000)
+                if key := message.headers.get("send_idempotent"):
+                    self.client.send_idempotent(
+                        output_queue, key, message.body, idempotency_key=key
+                    )
                 if "throw" in message.headers:
                     raise RuntimeError(message.headers["throw"])
                 if "nack" in message.headers:

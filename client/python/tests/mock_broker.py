@@ -40,8 +40,7 @@ class MockBroker(ThreadingHTTPServer):
 
     def deliver_keys(self, *keys: str, **fields: object) -> None:
         """Makes one receive return a message of each key. The key is also its lease."""
-        defaults = dict(lease_ms=60_000, headers={}, message_id="1", fencing_token=1, attempt=1)
-        self._replies.put([defaults | {"key": key, "lease": key} | fields for key in keys])
+        self._replies.put([create_delivery(key, **fields) for key in keys])
 
     def list_bodies(self, action: str) -> list[JsonObject]:
         return [request.body for request in self.requests if request.action == action]
@@ -95,6 +94,11 @@ class RequestHandler(BaseHTTPRequestHandler):
 
     def log_message(self, *_: object) -> None:
         pass
+
+
+def create_delivery(key: str, **fields: object) -> JsonObject:
+    defaults = dict(lease_ms=60_000, headers={}, message_id="1", fencing_token=1, attempt=1)
+    return defaults | {"key": key, "lease": key} | fields
 
 
 def create_problem(code: str) -> JsonObject:

@@ -11,7 +11,15 @@ from functools import partial
 from unittest import mock
 
 import tiller
-from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, create_problem, wait_until
+from mock_broker import (
+    TIMEOUT_S,
+    JsonObject,
+    MockBroker,
+    Request,
+    create_delivery,
+    create_problem,
+    wait_until,
+)
 
 logging.getLogger("tiller").addHandler(logging.NullHandler())
 
@@ -210,6 +218,46 @@ class WorkerTest(unittest.TestCase):
         wait_until(lambda: "last" in self.handled_keys)
         self.assertEqual(events, [["earlier"]])
         self.assertTrue(self.broker.list_bodies("receive")[0]["confirms_isolation"])
+
+    def test_isolated_attempt_runs_apart_from_the_clients_other_workers(self) -> None:
+        running_keys: set[str | None] = set()
+        overlaps: list[set[str | None]] = []
+        deliveries = {
+            "first": [{"key": "earlier"}, {"key": "later"}],
+            "second": [{"key": "last", "isolated": True}],
+        }
+        predecessors = {"earlier": [], "last": ["earlier"], "later": ["earlier", "last"]}
+
+        def deliver_in_order(request: Request) -> JsonObject:
+            waiting = deliveries[request.path.split("/")[-2]]
+            if waiting and predecessors[waiting[0]["key"]] == self.handled_keys:
+                return {"deliveries": [create_delivery(**waiting.pop(0))]}
+            return self.broker.create_reply(request)
+
+        def handle_slowly(message: tiller.Message, _: tiller.Transaction) -> None:
+            overlaps.append(set(running_keys))
+            running_keys.add(message.key)
+            self.handled_keys.append(message.key)
+            time.sleep(0.3)
+            running_keys.remove(message.key)
+
+        self.broker.routes["receive"] = deliver_in_order
+        for queue in deliveries:
+            self.client.start_worker(queue, handle_slowly, concurrency=2)
+
+        wait_until(lambda: len(overlaps) == 3)
+        self.assertEqual(overlaps, [set()] * 3)
+
+    def test_leases_are_published_before_the_handlers_of_a_fast_worker_start(self) -> None:
+        renewer = self.client._resources.backup_renewer
+        worker = self.client.start_worker("queue", self.handle_message, concurrency=2)
+        worker._message_cost = 0.01
+
+        with mock.patch.object(renewer, "publish_leases") as publish_leases:
+            self.broker.deliver_keys("key")
+            wait_until(lambda: self.handled_keys)
+
+        publish_leases.assert_called()
 
     def test_unanswered_renewals_delay_no_other_renewal(self) -> None:
         def answer_healthy_shard(request: Request) -> JsonObject:

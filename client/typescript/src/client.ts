@@ -16,6 +16,7 @@ import {
   type IdempotentReceipt,
   type IdempotentSendOptions,
 } from "./idempotent.js";
+import { HandlerIsolation } from "./isolation.js";
 import { checkLimits } from "./limits.js";
 import {
   type Content,
@@ -79,7 +80,10 @@ export class Client extends Closeable {
   private readonly workers = new Set<Worker>();
   private readonly producers = new Set<Producer>();
   private readonly aborter = new AbortController();
+  private readonly isolation = new HandlerIsolation();
   private closing = false;
+  /** Until then, a closing client serves the calls that its handlers may make. */
+  private workersClosed = false;
 
   /** @param urls The HTTP addresses of some brokers, as an array or separated by commas. */
   constructor(urls: string | readonly string[], options: ClientOptions = {}) {
@@ -161,7 +165,9 @@ export class Client extends Closeable {
 
   /** Calls `handler` for the messages of `queue`. The worker keeps the process alive. */
   startWorker(queue: string, handler: Handler, options: WorkerOptions = {}): Worker {
-    this.requireOpen();
+    if (this.closing) {
+      throw new TillerError("UNAVAILABLE", "the client is closed");
+    }
     if (typeof handler !== "function") {
       throw new TypeError(`handler has the type ${typeof handler} but must be a function`);
     }
@@ -171,6 +177,7 @@ export class Client extends Closeable {
     const worker = new Worker(this.transport, queue, handler, options, {
       ...this.settings,
       backupRenewer: this.backupRenewer,
+      isolation: this.isolation,
       onClosed: (closedWorker) => this.workers.delete(closedWorker),
     });
     this.workers.add(worker);
@@ -277,7 +284,10 @@ export class Client extends Closeable {
     const deadline = performance.now() + timeoutMs;
     const closeResource = (resource: Closeable) => resource.close(deadline - performance.now());
     // Workers close first, because their handlers may use the producers.
-    await Promise.all([...this.workers].map(closeResource));
+    if (this.workers.size > 0) {
+      await Promise.all([...this.workers].map(closeResource));
+    }
+    this.workersClosed = true;
     await Promise.all([...this.producers].map(closeResource));
     this.aborter.abort();
     this.backupRenewer.close();
@@ -321,7 +331,7 @@ export class Client extends Closeable {
   }
 
   private requireOpen(): void {
-    if (this.closing) {
+    if (this.workersClosed) {
       throw new TillerError("UNAVAILABLE", "the client is closed");
     }
   }

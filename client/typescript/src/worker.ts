@@ -3,6 +3,7 @@ import { Closeable } from "./closeable.js";
 import { CommitBatcher } from "./commits.js";
 import { Condition, MAX_TIMEOUT_MS } from "./condition.js";
 import { checkOptionNames, checkRange } from "./errors.js";
+import type { HandlerIsolation } from "./isolation.js";
 import { type Listeners, Reporter } from "./listeners.js";
 import type { Delivery } from "./messages.js";
 import { NextReceive, NO_DELIVERIES, type ReceiveResult } from "./next-receive.js";
@@ -37,6 +38,7 @@ interface WorkerSettings {
   sendTimeoutMs: number;
   traceContext?: () => TraceHeaders;
   backupRenewer: BackupRenewer;
+  isolation: HandlerIsolation;
   onClosed(worker: Worker): void;
 }
 
@@ -117,14 +119,18 @@ export class Worker extends Closeable {
   private async processDeliveries(received: ReceiveResult): Promise<ReceiveResult> {
     const runs = this.createRuns(received);
     const first = received.deliveries[0]!;
+    const { isolation } = this.settings;
     if (first.isolated) {
-      const isIdle = () => this.runCount === 0;
       // A crash during this last attempt must be the fault of its own message. Its lease is
       // not renewed during the first pause, so a crash then counts no attempt.
-      await this.condition.waitUntil(isIdle, Math.min(MAX_ISOLATION_PAUSE_MS, first.lease_ms / 2));
-      runs.forEach((run) => void this.executeRun(run));
-      await this.condition.waitUntil(isIdle, MAX_ISOLATION_PAUSE_MS);
+      await isolation.isolateAttempt(Math.min(MAX_ISOLATION_PAUSE_MS, first.lease_ms / 2), () => {
+        runs.forEach((run) => void this.executeRun(run));
+        return this.condition.waitUntil(() => this.runCount === 0, MAX_ISOLATION_PAUSE_MS);
+      });
       return NO_DELIVERIES;
+    }
+    while (isolation.isIsolating) {
+      await isolation.waitForChange();
     }
     // With more handlers, commits already share requests, and overlap the receives.
     const nextReceive =
@@ -199,6 +205,7 @@ export class Worker extends Closeable {
   }
 
   private async executeRun(run: Run, nextReceive?: NextReceive): Promise<void> {
+    this.settings.isolation.addRun();
     this.runCount++;
     this.handlingCount++;
     const reportError = (error: unknown) => {
@@ -220,6 +227,7 @@ export class Worker extends Closeable {
     }
     await run.endLease().catch(reportError);
     this.renewer.removeLease(run.lease);
+    this.settings.isolation.removeRun();
     this.runCount--;
     this.condition.notifyAll();
   }

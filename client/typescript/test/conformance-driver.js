@@ -49,6 +49,10 @@ async function handleMessage({ key, body, headers, attempt }, transaction, outpu
     if ("sleep_ms" in headers) {
       await sleep(Number(headers.sleep_ms));
     }
+    if ("send_idempotent" in headers) {
+      const idempotencyKey = headers.send_idempotent;
+      await client.sendIdempotent(outputQueue, idempotencyKey, body, { idempotencyKey });
+    }
     if ("throw" in headers) {
       throw new Error(headers.throw);
     }

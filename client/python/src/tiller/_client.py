@@ -17,6 +17,7 @@ from ._backup_renewer import BackupRenewer
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
 from ._idempotent import IdempotentReceipt, add_idempotency, get_idempotent_outcome
+from ._isolation import HandlerIsolation
 from ._limits import check_limits
 from ._messages import (
     Destination,
@@ -44,9 +45,12 @@ class ClientResources:
 
     transport: Transport
     backup_renewer: BackupRenewer
+    isolation: HandlerIsolation = field(default_factory=HandlerIsolation)
     workers: set[Closeable] = field(default_factory=set)
     producers: set[Closeable] = field(default_factory=set)
     closing: threading.Event = field(default_factory=threading.Event)
+    workers_closed: threading.Event = field(default_factory=threading.Event)
+    """Until then, a closing client serves the calls that its handlers may make."""
     closed: threading.Event = field(default_factory=threading.Event)
 
     def reopen_in_child(self) -> "ClientResources":
@@ -54,6 +58,7 @@ class ClientResources:
         resources = ClientResources(transport, BackupRenewer(transport))
         if self.closing.is_set():
             resources.closing.set()
+            resources.workers_closed.set()
             resources.closed.set()
         return resources
 
@@ -181,7 +186,8 @@ class Client(Closeable):
             on_commit: Receives each handled message with its commit's error, or with None.
             on_error: Receives the errors of handlers, commits and receives, instead of the log.
         """
-        self._require_open()
+        if self._resources.closing.is_set():
+            raise TillerError("UNAVAILABLE", "the client is closed")
         if inspect.iscoroutinefunction(handler):
             raise TypeError("handler must not be async; use asyncio.run_coroutine_threadsafe in it")
         if inspect.isgeneratorfunction(handler) or inspect.isasyncgenfunction(handler):
@@ -203,6 +209,7 @@ class Client(Closeable):
         worker = Worker(
             self._resources.transport,
             self._resources.backup_renewer,
+            self._resources.isolation,
             options,
             concurrency,
             max_run_length,
@@ -300,7 +307,7 @@ class Client(Closeable):
     def _create_producer(self) -> Producer:
         producer = Producer(AnonymousSession(self._resources.transport), self._settings)
         self._resources.producers.add(producer)
-        if self._resources.closing.is_set():
+        if self._resources.workers_closed.is_set():
             producer._start_closing()
         return producer
 
@@ -329,7 +336,7 @@ class Client(Closeable):
         )
 
     def _require_open(self) -> None:
-        if self._resources.closing.is_set():
+        if self._resources.workers_closed.is_set():
             raise TillerError("UNAVAILABLE", "the client is closed")
 
     def _start_closing(self) -> None:
@@ -337,14 +344,19 @@ class Client(Closeable):
 
     def _finish_closing(self, deadline: float) -> None:
         # Workers close first, because their handlers may use the producers.
-        for resources in (self._resources.workers.copy(), self._resources.producers.copy()):
-            for resource in resources:
-                resource._start_closing()
-            for resource in resources:
-                resource._finish_closing(deadline)
+        _close_resources(self._resources.workers.copy(), deadline)
+        self._resources.workers_closed.set()
+        _close_resources(self._resources.producers.copy(), deadline)
         self._resources.closed.set()
         self._resources.backup_renewer.close()
         self._resources.transport.close()
+
+
+def _close_resources(resources: set[Closeable], deadline: float) -> None:
+    for resource in resources:
+        resource._start_closing()
+    for resource in resources:
+        resource._finish_closing(deadline)
 
 
 def _check_range(name: str, value: float, minimum: float, maximum: float) -> None:

@@ -19,6 +19,7 @@ from ._contention import (
 )
 from ._errors import TillerError
 from ._event_loop import join_thread
+from ._isolation import HandlerIsolation
 from ._messages import JsonObject, encode_json
 from ._next_receive import NO_DELIVERIES, NextReceive, Received
 from ._renewer import LeaseRenewer
@@ -50,6 +51,7 @@ class Worker(Closeable):
         self,
         transport: Transport,
         backup_renewer: BackupRenewer,
+        isolation: HandlerIsolation,
         options: RunOptions,
         concurrency: int,
         max_run_length: int,
@@ -59,6 +61,7 @@ class Worker(Closeable):
         self._receive_path = format_path("queues", options.queue, "receive")
         self._transport = transport
         self._backup_renewer = backup_renewer
+        self._isolation = isolation
         self._options = options
         self._concurrency = concurrency
         self._max_run_length = max_run_length
@@ -118,14 +121,15 @@ class Worker(Closeable):
             # A crash during this last attempt must be the fault of its own message. Its lease is
             # not renewed during the first pause, so a crash then counts no attempt.
             timeout = min(MAX_ISOLATION_PAUSE_S, first["lease_ms"] / 1000 / 2)
-            self._wait_until(lambda: self._run_count == 0, timeout)
-            self._start_runs(self._create_runs(received))
-            self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
+            with self._isolation.isolate_attempt(timeout):
+                for run in self._create_runs(received):
+                    self._submit_run(run)
+                self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
             return NO_DELIVERIES
         runs = list(self._create_runs(received))
         self._lease_duration = first["lease_ms"] / 1000
-        if self._message_cost >= 1:
-            self._backup_renewer.publish_leases()
+        # The cost of earlier handlers says nothing about these.
+        self._backup_renewer.publish_leases()
         if self._concurrency > 1 or len(runs) > 1:
             # With more handlers, commits share requests, and overlap the receives.
             self._start_runs(runs)
@@ -134,6 +138,7 @@ class Worker(Closeable):
 
     def _execute_only_run(self, run: Run) -> Received | None:
         """Calls the handlers on the receiver thread, which saves two thread switches."""
+        self._isolation.add_run(run)
         self._count_started_run()
         self._call_handlers(run)
         self._wait_until(lambda: True)
@@ -236,8 +241,12 @@ class Worker(Closeable):
             # Handlers that end quickly delay no renewal.
             if self._message_cost >= 1:
                 self._wait_for_interpreter(run.lease.duration_ms / 1000)
-            self._pool.submit_task(partial(self._execute_run, run))
-            self._count_started_run()
+            self._isolation.add_run(run)
+            self._submit_run(run)
+
+    def _submit_run(self, run: Run) -> None:
+        self._pool.submit_task(partial(self._execute_run, run))
+        self._count_started_run()
 
     def _wait_for_interpreter(self, lease_duration: float) -> None:
         """Lets the handlers exceed each multiple of the safe count only if they leave CPU time."""
@@ -303,6 +312,7 @@ class Worker(Closeable):
             self._options.report_error(error, None)
         finally:
             self._renewer.remove_lease(run.lease)
+            self._isolation.remove_run(run)
             self._events.put(self._on_run_ended)
 
     def _on_handlers_ended(self, cost: float | None) -> None:

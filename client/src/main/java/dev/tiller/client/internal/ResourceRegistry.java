@@ -11,9 +11,12 @@ public final class ResourceRegistry {
   private @Nullable Runnable emptyListener;
   private boolean aborted;
 
+  /** Set while a close waits for the workers, and so still serves their handlers. */
+  private @Nullable Runnable deferredListener;
+
   /** Adds a resource. Returns false if the client is closing. */
   public boolean tryRegister(Resource resource) {
-    if (emptyListener != null) {
+    if (emptyListener != null || (deferredListener != null && resource.isWorker())) {
       return false;
     }
     resources.add(resource);
@@ -40,19 +43,41 @@ public final class ResourceRegistry {
   public void unregister(Resource resource) {
     if (resources.remove(resource)) {
       notifyIfEmpty();
+      if (resource.isWorker() && listWorkers().isEmpty()) {
+        closeOtherResources();
+      }
     }
   }
 
-  /** Starts to close every resource, and runs {@code listener} once all have ended. */
+  /**
+   * Closes the workers and then the other resources, and runs {@code listener} once all have ended.
+   */
   public void closeAll(Runnable listener) {
-    emptyListener = listener;
-    notifyIfEmpty();
-    List.copyOf(resources).forEach(Resource::startClosing);
+    deferredListener = listener;
+    List<Resource> workers = listWorkers();
+    if (workers.isEmpty()) {
+      closeOtherResources();
+    }
+    workers.forEach(Resource::startClosing);
   }
 
   public void abortAll() {
+    closeOtherResources();
     aborted = true;
     List.copyOf(resources).forEach(Resource::abortWork);
+  }
+
+  private List<Resource> listWorkers() {
+    return resources.stream().filter(Resource::isWorker).toList();
+  }
+
+  private void closeOtherResources() {
+    if (deferredListener != null) {
+      emptyListener = deferredListener;
+      deferredListener = null;
+      notifyIfEmpty();
+      List.copyOf(resources).forEach(Resource::startClosing);
+    }
   }
 
   private void notifyIfEmpty() {

@@ -185,6 +185,11 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   }
 
   @Override
+  public boolean isWorker() {
+    return true;
+  }
+
+  @Override
   public void startClosing() {
     closing = true;
     subscriptions.cancelAll();

@@ -105,9 +105,10 @@ final class ClientProcess implements AutoCloseable {
   /**
    * Starts a worker that counts each key's messages in its state, and forwards each with the
    * headers {@code count} and {@code attempt}. It obeys the headers {@code output_queue} and {@code
-   * delete_state}, and on a first attempt {@code sleep_ms}, {@code throw}, {@code nack}, {@code
-   * dead_letter} and {@code park}. For the header {@code timers} it sets two timers and cancels
-   * one. It defers a timer once, and then forwards it beside an output that expires.
+   * delete_state}, and on a first attempt {@code sleep_ms}, {@code send_idempotent}, {@code throw},
+   * {@code nack}, {@code dead_letter} and {@code park}. For the header {@code timers} it sets two
+   * timers and cancels one. It defers a timer once, and then forwards it beside an output that
+   * expires.
    */
   void startWorker(String queue, String outputQueue) {
     executeCommand("work", Map.of("queue", queue, "output_queue", outputQueue));

@@ -158,8 +158,7 @@ final class JavaDriver {
         createMessage(outputQueue, "expiring", new byte[0]).withTtl(Duration.ofNanos(100_000)));
   }
 
-  private static void handleMessage(
-      ReceivedMessage message, Transaction transaction, String outputQueue)
+  private void handleMessage(ReceivedMessage message, Transaction transaction, String outputQueue)
       throws InterruptedException {
     if (message.timerName() != null) {
       forwardTimer(message, transaction, outputQueue);
@@ -187,6 +186,12 @@ final class JavaDriver {
             .withHeader("attempt", String.valueOf(message.attempt())));
     if (message.attempt() == 1) {
       Thread.sleep(Long.parseLong(headers.getOrDefault("sleep_ms", "0")));
+      String auditKey = headers.get("send_idempotent");
+      if (auditKey != null) {
+        client
+            .sendIdempotent(createMessage(outputQueue, auditKey, message.body()), auditKey)
+            .join();
+      }
       if (headers.containsKey("throw")) {
         throw new IllegalStateException(headers.get("throw"));
       }

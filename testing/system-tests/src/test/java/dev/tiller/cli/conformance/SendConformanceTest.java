@@ -72,6 +72,31 @@ class SendConformanceTest extends ConformanceFixture {
   }
 
   @Test
+  void handlerCanSendWhileItsClientCloses() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue input = createQueue();
+          TestQueue output = createQueue();
+          driver.sendMessages(
+              ClientProcess.Input.create(
+                  input.name,
+                  "k",
+                  "slow".getBytes(UTF_8),
+                  Map.of("sleep_ms", "1500", "send_idempotent", "audit")));
+          driver.startWorker(input.name, output.name);
+          TestQueue.waitUntil(() -> input.readStats().ready() == 0);
+          // Handlers start in the order of their deliveries.
+          driver.sendMessages(input.createInput("later", ""));
+          TestQueue.waitUntil(() -> !output.peekBodies("later").isEmpty());
+
+          driver.closeClient(TIMEOUT);
+
+          assertThat(output.peekBodies("audit")).containsExactly("slow");
+          assertThat(output.peekHeaders("k", "attempt")).containsExactly("1");
+        });
+  }
+
+  @Test
   void topicGetsSendsOutputsAndIdempotentSends() {
     runInAllLanguages(
         driver -> {
