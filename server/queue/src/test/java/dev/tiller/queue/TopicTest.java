@@ -18,12 +18,15 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.IdempotentResult;
+import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.queue.idempotency.IdempotencyTables;
+import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
@@ -245,6 +248,35 @@ class TopicTest {
 
     assertThat(getFailureCode(cluster.openProducer(EVENTS).send(1, events)))
         .isEqualTo(FailureCode.TOO_LARGE);
+  }
+
+  @Test
+  void manyCopiesRewriteNoRowsOfKeysWithLongErrors() {
+    TestCluster largeCluster = new TestCluster(QueueServiceSettings.DEFAULT.sizes(), 256 << 20);
+    List<Integer> queueIds = IntStream.range(100, 120).boxed().toList();
+    for (int queueId : queueIds) {
+      largeCluster.catalog.putQueue(queueId, "queue-" + queueId);
+      largeCluster.sendToKeys(queueId, "k", 501, 0);
+      TestWorker worker = largeCluster.subscribeWorker(queueId, 501);
+      Nack.Builder nack = Nack.newBuilder().setAction(Nack.Action.PARK).setError("e".repeat(1024));
+      worker.takeGrants().forEach(grant -> worker.nack(grant, nack));
+    }
+    int topicId = 99;
+    largeCluster.catalog.putTopic(
+        topicId,
+        "events",
+        queueIds.stream()
+            .map(queueId -> TopicSubscription.newBuilder().setQueueId(queueId).build())
+            .toList());
+    TestShard shard = largeCluster.getShard(topicId);
+    shard.store.setMaxBatchBytes(1 << 20);
+    shard.store.takeLargestBatchBytes();
+
+    largeCluster.sendToKeys(topicId, "k", 501, 0);
+
+    assertThat(shard.store.takeLargestBatchBytes()).isLessThan(2 << 20);
+    assertThat(largeCluster.sumStatistic(queueIds.get(0), ShardQueueStats::getStoredTotal))
+        .isEqualTo(2 * 501);
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.tiller.queue.enqueue;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
@@ -25,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores messages in their keys' order if this shard has the key, and otherwise in the outbox. */
 public final class MessageWriter {
+  /**
+   * A message that joins its key rewrites the key's row, with up to 3 KiB of its last error. The
+   * messages of a larger request, which only topics and transfers make, join tails instead.
+   */
+  private static final int MAX_CHANGED_KEYS = Limits.MAX_MESSAGES_PER_SEND;
+
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
   private final KeyTable keys;
@@ -62,7 +70,14 @@ public final class MessageWriter {
         return false;
       }
     }
-    return true;
+    return !needsTails(messages);
+  }
+
+  /** Returns whether the rows of the messages' keys might not fit in memory or in one log entry. */
+  private boolean needsTails(List<MessageView> messages) {
+    return messages.size() > MAX_CHANGED_KEYS
+        && messages.stream().filter(this::isLocal).count() > MAX_CHANGED_KEYS
+        && runtime.catalog.hasFeatureLevel(FeatureLevel.V4);
   }
 
   /** Returns whether the current task can store {@code message} without {@link #pinKeys}. */
@@ -82,6 +97,7 @@ public final class MessageWriter {
    * result.
    */
   public KeyPins pinKeys(List<MessageView> messages, DependentTask operation) {
+    boolean needsTails = needsTails(messages);
     KeyPins pins = new KeyPins(keys);
     for (MessageView message : messages) {
       if (message.isTimer()) {
@@ -91,6 +107,9 @@ public final class MessageWriter {
                 message.key().copyToByteString(),
                 message.options().getTimerName());
         pins.addTimer(editor.getTimerRows().pinRow(rowKey, operation));
+      } else if (needsTails && message.delayMs() == 0 && isLocal(message)) {
+        pins.addTail(
+            editor.getTails().pinTail(RouteKeys.getQueueId(message.routeKey()), operation));
       } else if (!tryPinTail(pins, message)) {
         pinKey(pins, message.routeKey(), message.key(), operation);
       }

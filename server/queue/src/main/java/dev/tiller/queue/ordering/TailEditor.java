@@ -7,6 +7,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -62,6 +63,16 @@ public final class TailEditor {
     }
     queue.getTail().pinCount++;
     return queue.getTail();
+  }
+
+  /**
+   * Like {@link #tryPinTail}, but the next due message starts a tail if there is none. Makes {@code
+   * operation} wait for the queue's counts.
+   */
+  public QueueTail pinTail(int queueId, DependentTask operation) {
+    QueueTail tail = keys.getQueues().acquireQueue(queueId, operation).getTail();
+    tail.pinCount++;
+    return tail;
   }
 
   /**
