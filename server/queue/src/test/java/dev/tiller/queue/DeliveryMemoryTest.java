@@ -45,6 +45,24 @@ class DeliveryMemoryTest {
   }
 
   @Test
+  void leasesInheritedBeyondTheBudgetStopOnlyTheirOwnQueue() {
+    TestCluster largerBroker = new TestCluster(QueueServiceSettings.DEFAULT.sizes(), 4 << 20);
+    largerBroker.catalog.editSettings(DISPATCH, settings -> settings.setLeaseMs(60_000));
+    largerBroker.sendToKeys(DISPATCH, "held", 2100, 0);
+    assertThat(largerBroker.subscribeWorker(DISPATCH, 2000).takeGrants()).hasSize(2000);
+    cluster.getShard(DISPATCH).restoreRows(largerBroker.getShard(DISPATCH).rows);
+    cluster.loop.advanceMs(5000);
+
+    sendToKeys(AUDIT, 5);
+    OutgoingMessage forwarded = createMessage(BILLING, "k", "x");
+
+    assertThat(cluster.subscribeWorker(AUDIT, 5).takeGrants()).hasSize(5);
+    assertThat(cluster.openProducer(AUDIT).send(1, forwarded).getFinalResponse().hasSend())
+        .isTrue();
+    assertThat(cluster.subscribeWorker(DISPATCH, 100).takeGrants()).isEmpty();
+  }
+
+  @Test
   void subscriptionsOfOneQueueAreBoundedAndLeaveRoomForAnother() {
     List<Long> heldTokens = LongStream.range(0, 100_000).boxed().toList();
     List<TestWorker> workers = new ArrayList<>();

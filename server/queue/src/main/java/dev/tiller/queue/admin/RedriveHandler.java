@@ -122,9 +122,7 @@ public final class RedriveHandler implements ShardComponent {
   }
 
   private void runStep(AdminCall call, RedriveMessages request, RowKey receiptKey) {
-    if (runtime.store.isDiskFull()
-        || runtime.deliveryMemory.isExhausted()
-        || runtime.pinnedMemory.isExhausted()) {
+    if (runtime.store.isDiskFull() || runtime.deliveryMemory.isExhausted()) {
       refuseOverloaded(call, receiptKey);
       return;
     }

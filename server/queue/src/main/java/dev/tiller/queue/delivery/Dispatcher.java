@@ -97,9 +97,8 @@ final class Dispatcher {
     for (int stepCount = 0;
         !activeQueues.isEmpty() || !activeSubscriptions.isEmpty();
         stepCount++) {
-      if (runtime.deliveryMemory.isExhausted()
-          || runtime.pinnedMemory.isExhausted()
-          || lowDiskPacer.isPaused()) {
+      if (runtime.deliveryMemory.isExhausted() || lowDiskPacer.isPaused()) {
+
         dispatchTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
         break;
       }
@@ -197,7 +196,7 @@ final class Dispatcher {
       return false;
     }
     // A paced queue waits for its turn even if there is memory again.
-    if (pacedQueues.contains(subscribers) || leases.isShareExhausted(subscribers.queue)) {
+    if (pacedQueues.contains(subscribers) || !keys.hasMemoryForLease(subscribers.queue)) {
       pacedQueues.add(subscribers);
       leaseMemoryTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
       return false;

@@ -17,7 +17,6 @@ import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
-import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.WorkerLeaseIndex;
 import dev.tiller.queue.rows.ShardRow;
@@ -163,11 +162,6 @@ public final class LeaseTable {
         failAttempt(entry, Nack.Action.RETRY, null, OptionalLong.of(0));
       }
     }
-  }
-
-  /** Returns whether a queue must leave the remaining memory for leases to other queues. */
-  public boolean isShareExhausted(QueueState queue) {
-    return runtime.pinnedMemory.isShareExhausted(queue.leaseBytes + queue.suspendedBytes);
   }
 
   /** Deletes old revocations if that is due. */

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * queue's ready list or not yet committed. Parked and backed-off keys stay while memory allows.
  */
 public final class KeyTable {
+  /**
+   * A queue uses the reserve for leases while it holds less than this fraction of the free part.
+   */
+  private static final int RESERVE_SHARE_DIVISOR = 8;
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyListener listener;
@@ -161,11 +166,33 @@ public final class KeyTable {
     }
   }
 
+  /**
+   * Returns whether a key of {@code queue} may be taken for a grant. The leases of earlier leaders
+   * are loaded even beyond the budget, but never into the reserve.
+   */
+  public boolean hasMemoryForLease(QueueState queue) {
+    return !isShareExhausted(queue)
+        || getPinnedBytes(queue) * RESERVE_SHARE_DIVISOR
+            < runtime.leaseReserveMemory.getFreeBytes();
+  }
+
+  private boolean isShareExhausted(QueueState queue) {
+    return runtime.pinnedMemory.isExhausted()
+        || runtime.pinnedMemory.isShareExhausted(getPinnedBytes(queue));
+  }
+
+  private static long getPinnedBytes(QueueState queue) {
+    return queue.leaseBytes + queue.suspendedBytes;
+  }
+
   /** Suspends and returns the first ready key of {@code queue}. One must exist. */
   public KeyEntry takeReadyKey(QueueState queue) {
     KeyEntry entry = queue.readyKeys.removeFirst();
     checkState(entry.isReady(), "a key in the ready list is not ready");
     entry.inReadyList = false;
+    if (isShareExhausted(queue)) {
+      entry.chargeMemory(runtime.leaseReserveMemory);
+    }
     suspendKey(entry);
     queue.grantsUntilPage--;
     queue.idle = false;
@@ -189,7 +216,14 @@ public final class KeyTable {
   /** Keeps a key that is not ready in memory and out of delivery until {@link #resumeKey}. */
   public void suspendKey(KeyEntry entry) {
     setSuspended(entry, true);
-    entry.chargeMemory(runtime.pinnedMemory);
+    chargePinnedKey(entry);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A service has one account of each budget.
+  private void chargePinnedKey(KeyEntry entry) {
+    if (entry.chargedAccount != runtime.leaseReserveMemory) {
+      entry.chargeMemory(runtime.pinnedMemory);
+    }
   }
 
   /** Ends a suspension and acts on the changes made to the key. */
@@ -375,7 +409,7 @@ public final class KeyTable {
 
   private void updateResidency(KeyEntry entry) {
     if (entry.lease != null || entry.suspended) {
-      entry.chargeMemory(runtime.pinnedMemory);
+      chargePinnedKey(entry);
     } else if (entry.inReadyList || shouldCacheBlockedKey(entry)) {
       entry.chargeMemory(runtime.cachedKeyMemory);
     } else {

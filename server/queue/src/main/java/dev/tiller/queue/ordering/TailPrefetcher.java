@@ -24,6 +24,11 @@ final class TailPrefetcher {
   /** Reads shrink by this factor once half of the memory is used. */
   private static final int SCARCE_MEMORY_DIVISOR = 4;
 
+  /** The rows that wait for admission may exceed their budget by this many of the largest reads. */
+  private static final int MAX_EXCESS_READS = 4;
+
+  private static final long MEMORY_POLL_MS = 2;
+
   private record Read(QueueState queue, TailPartition partition, int rowCount) {}
 
   private final ShardRuntime runtime;
@@ -93,6 +98,11 @@ final class TailPrefetcher {
   }
 
   private void readRows(Read read, Reservation reservation) {
+    if (runtime.prefetchMemory.getFreeBytes() < -MAX_EXCESS_READS * reader.getMaxReadBytes()) {
+      // Admission or the next tick releases the rows of the earlier reads.
+      runtime.scheduleTask(MEMORY_POLL_MS, () -> readRows(read, reservation));
+      return;
+    }
     long position = getNextPosition(read.partition);
     if (position > read.partition.lastPosition) {
       loadKeys(read, List.of(), reservation);

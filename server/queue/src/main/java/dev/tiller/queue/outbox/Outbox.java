@@ -253,12 +253,12 @@ public final class Outbox {
 
   /** Returns whether sends to another shard's {@code routeKey} should be refused for now. */
   public boolean isRefusingSends(long routeKey) {
-    return runtime.pinnedMemory.isExhausted() || sender.isRefusingSends(routeKey);
+    return runtime.outboxMemory.isExhausted() || sender.isRefusingSends(routeKey);
   }
 
   /** Like {@link #isRefusingSends}, for a topic's copy, which ignores its queue's depth. */
   public boolean isRefusingCopies(long routeKey) {
-    return runtime.pinnedMemory.isExhausted()
+    return runtime.outboxMemory.isExhausted()
         || sender.isRefusingCopies(routeKey)
         || isDestinationOutOfSpace(routeKey);
   }

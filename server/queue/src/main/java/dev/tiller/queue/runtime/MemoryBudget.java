@@ -59,6 +59,11 @@ public final class MemoryBudget {
       return getTotalBytes() + addedBytes <= getShareLimit(ownedBytes + addedBytes);
     }
 
+    /** Returns what all accounts together leave of the limit, which may be negative. */
+    public long getFreeBytes() {
+      return limitBytes - getTotalBytes();
+    }
+
     /** Returns the limit of all accounts together. */
     public long getLimitBytes() {
       return limitBytes;

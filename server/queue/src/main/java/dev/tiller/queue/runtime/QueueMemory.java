@@ -9,6 +9,8 @@ import java.util.stream.Stream;
  *
  * @param pinned what cannot be evicted: leases, blocked keys and outbox records; limits grants
  * @param outbox the part of {@code pinned} that outbox records may take
+ * @param leaseReserve the leases of queues that hold little while {@code pinned} has no room for
+ *     them
  * @param cachedKeys ready, parked and backed-off keys; the rest is paged in from their rows
  * @param prefetched the messages of tails from their reads until their grants
  * @param sends accepted sends until their batch commits
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 public record QueueMemory(
     MemoryBudget pinned,
     MemoryBudget outbox,
+    MemoryBudget leaseReserve,
     MemoryBudget cachedKeys,
     MemoryBudget prefetched,
     MemoryBudget sends,
@@ -64,6 +67,7 @@ public record QueueMemory(
       long totalBytes, int loopCount, MemoryPool subscriptions) {
     MemoryBudget pinned = new MemoryBudget(totalBytes * 44 / 100);
     MemoryBudget outbox = new MemoryBudget(totalBytes * 11 / 100);
+    MemoryBudget leaseReserve = new MemoryBudget(totalBytes * 3 / 100);
     MemoryBudget cachedKeys = new MemoryBudget(totalBytes * 7 / 100);
     MemoryBudget prefetched = new MemoryBudget(totalBytes * 7 / 100);
     MemoryBudget sends = new MemoryBudget(getSendBytes(totalBytes));
@@ -79,6 +83,7 @@ public record QueueMemory(
                 new QueueMemory(
                     pinned,
                     outbox,
+                    leaseReserve,
                     cachedKeys,
                     prefetched,
                     sends,

@@ -56,6 +56,7 @@ public final class ShardRuntime {
   public final RowFilter stateFilter;
   public final MemoryBudget.Account pinnedMemory;
   public final MemoryBudget.Account outboxMemory;
+  public final MemoryBudget.Account leaseReserveMemory;
   public final MemoryBudget.Account cachedKeyMemory;
   public final MemoryBudget.Account prefetchMemory;
   public final MemoryBudget.Account sendMemory;
@@ -96,6 +97,7 @@ public final class ShardRuntime {
     stateFilter = memory.stateFilter();
     pinnedMemory = openAccount(memory.pinned());
     outboxMemory = openAccount(memory.outbox());
+    leaseReserveMemory = openAccount(memory.leaseReserve());
     cachedKeyMemory = openAccount(memory.cachedKeys());
     prefetchMemory = openAccount(memory.prefetched());
     sendMemory = openAccount(memory.sends());
