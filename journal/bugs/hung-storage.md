@@ -35,4 +35,4 @@ A broker that cannot halt stays degraded.
 
 **Cost.** One thread per broker, two atomic increments per batch of reads, and a query of RocksDB's counters per tick while the writer is busy.
 
-**Tests.** `HungStorageScenarioTest`, `StorageHangDetectorTest`, `RocksDbCheckpointStoreTest.writeProgressChangesDuringASlowFlush`
+**Tests.** `HungStorageScenarioTest`, `StorageHangDetectorTest`, `StoreCountersTest.writeProgressChangesDuringASlowFlush`

@@ -14,4 +14,4 @@ of that list removes it. That can understate a backlog from before the upgrade, 
 
 **Cost.** Four bytes per element.
 
-**Test.** `RocksDbCheckpointStoreTest.sizeEstimateFollowsARangeDeletionInsideAList`
+**Test.** `SizeSampleTest.estimateFollowsARangeDeletionInsideAList`

@@ -276,8 +276,7 @@ public final class RaftNode {
 
   /**
    * Returns the highest index that a quorum of active, verified voters other than {@code
-   * followerId} has flushed. It is 0 if there is no such quorum or this replica does not lead. Of
-   * two voters, the leader suffices.
+   * followerId} has flushed, or 0. Of two voters, the leader suffices.
    */
   public long findIndexHeldWithout(int followerId) {
     return leader == null ? 0 : leader.findIndexHeldWithout(followerId);

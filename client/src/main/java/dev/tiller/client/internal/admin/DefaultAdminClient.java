@@ -30,8 +30,6 @@ import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.AgentResponse;
-import dev.tiller.protocol.wire.BrokerReport;
-import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
@@ -53,7 +51,6 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.RestoreCluster;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
-import dev.tiller.protocol.wire.UpgradeCluster;
 import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.protocol.wire.WaitReport;
 import java.util.List;
@@ -241,38 +238,7 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<Void> upgradeCluster() {
-    return ClientCall.start(
-        context,
-        operation ->
-            callController(
-                operation,
-                ControllerRequest.newBuilder()
-                    .setGetClusterStatus(GetClusterStatus.newBuilder().setOmitHealthyShards(true)),
-                operation.afterRead(
-                    response ->
-                        requestUpgrade(operation, response.getController().getClusterReport()))));
-  }
-
-  /** A controller of an earlier release would only report the request as unknown or invalid. */
-  private static void requestUpgrade(ClientCall<Void> operation, ClusterReport report) {
-    boolean isLeaderOutdated =
-        report.getBrokersList().stream()
-            .filter(broker -> broker.getBrokerId() == report.getControllerLeaderId())
-            .mapToInt(BrokerReport::getMaxProtocolVersion)
-            .anyMatch(version -> version != 0 && version < FeatureLevel.MAX);
-    if (report.getFeatureLevel() == 0 || isLeaderOutdated) {
-      operation.fail(
-          new TillerException(
-              ErrorCode.CONFLICT,
-              "broker %d, which leads the controller, still runs the previous release; upgrade it first"
-                  .formatted(report.getControllerLeaderId())));
-      return;
-    }
-    callController(
-        operation,
-        ControllerRequest.newBuilder()
-            .setUpgradeCluster(UpgradeCluster.newBuilder().setFeatureLevel(FeatureLevel.MAX)),
-        operation.afterWrite(response -> operation.complete(null)));
+    return ClusterUpgrade.finalizeUpgrade(context);
   }
 
   @Override

@@ -11,8 +11,6 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.LocalFileSystem;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,12 +20,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
@@ -76,9 +72,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private final RocksDbOptions options;
   private final UnflushedBatches unflushedBatches;
   private final CorrectedFiles correctedFiles;
-  private final MeterRegistry registry;
-  private final List<Meter> meters;
-  private final LongSupplier writeProgress;
+  private final StoreCounters counters;
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /**
@@ -113,12 +107,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     this.correctedFiles = new CorrectedFiles(directory, this::linkFiles);
     this.database = database;
     this.blobCollectionPolicy = new BlobCollectionPolicy(database);
-    this.registry = registry;
-    this.writeProgress = createCounter(options::getWriteProgress);
-    this.meters =
-        List.of(
-            registerCounter("tiller.checkpoint.bytes", options::getWrittenBytes),
-            registerCounter("tiller.checkpoint.cache.fill.bytes", options::getCacheFillBytes));
+    this.counters = new StoreCounters(options, lifecycleLock.readLock(), registry);
   }
 
   /** Creates an empty store in {@code directory}, whose parent must exist. */
@@ -475,29 +464,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public long getWriteProgress() {
-    return writeProgress.getAsLong();
-  }
-
-  private Meter registerCounter(String name, LongSupplier query) {
-    LongSupplier counter = createCounter(query);
-    return FunctionCounter.builder(name, this, store -> counter.getAsLong()).register(registry);
-  }
-
-  /** Reading the counter neither blocks nor fails while the store is being closed and replaced. */
-  private LongSupplier createCounter(LongSupplier query) {
-    AtomicLong lastValue = new AtomicLong();
-    return () -> {
-      if (lifecycleLock.readLock().tryLock()) {
-        try {
-          if (!closed) {
-            lastValue.set(query.getAsLong());
-          }
-        } finally {
-          lifecycleLock.readLock().unlock();
-        }
-      }
-      return lastValue.get();
-    };
+    return counters.getWriteProgress();
   }
 
   @Override
@@ -506,7 +473,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     try {
       if (!closed) {
         closed = true;
-        meters.forEach(registry::remove);
+        counters.close();
         closeDatabase();
         unflushedBatches.releaseAllBatches();
         options.close();

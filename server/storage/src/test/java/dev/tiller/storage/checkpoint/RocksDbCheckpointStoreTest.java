@@ -16,20 +16,16 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,50 +58,6 @@ class RocksDbCheckpointStoreTest {
   @AfterEach
   void closeStore() {
     store.close();
-  }
-
-  @Test
-  void writeProgressChangesDuringASlowFlush() {
-    store.close();
-    store =
-        RocksDbCheckpointStore.open(
-            directory, new RocksDbSettings(1 << 20, 64 << 20, 1024, 2, 2 << 20), registry);
-    putRows(BLOB_VALUE);
-    Set<Long> progressValues = new HashSet<>();
-
-    CompletableFuture<Void> flush = CompletableFuture.runAsync(store::flush);
-    while (!flush.isDone()) {
-      progressValues.add(store.getWriteProgress());
-    }
-
-    flush.join();
-    assertThat(progressValues).hasSizeGreaterThan(10);
-  }
-
-  /** The keys differ only in their last three of 17 bytes, as those of a list's chunks do. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sizeEstimateFollowsARangeDeletionInsideAList(boolean reopens) {
-    IntFunction<ByteString> createChunkKey =
-        position ->
-            ByteString.copyFrom(
-                ByteBuffer.allocate(17).put((byte) 31).putInt(13, position << 8).array());
-    CheckpointBatch batch = new CheckpointBatch();
-    IntStream.range(0, 10)
-        .forEach(position -> batch.put(createChunkKey.apply(position), LARGE_VALUE));
-    store.write(batch);
-    if (reopens) {
-      store.flush();
-      store.close();
-      openStore();
-    }
-
-    CheckpointBatch deletion = new CheckpointBatch();
-    deletion.deleteRange(createChunkKey.apply(1), createChunkKey.apply(8));
-    store.write(deletion);
-
-    assertThat(store.estimateRangeBytes(ByteString.fromHex("1f"), ByteString.fromHex("20")))
-        .isEqualTo(3L * (17 + LARGE_VALUE.size()));
   }
 
   @Test
