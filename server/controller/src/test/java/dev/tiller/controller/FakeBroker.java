@@ -62,6 +62,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   boolean running;
   boolean removed;
   IntPredicate isRetiredShard = shardId -> false;
+  int lastEarlierShardId;
 
   /** The listen address that this broker reaches instead of an advertised address. */
   final Map<String, String> resolvedAddresses = new HashMap<>();
@@ -319,6 +320,11 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   @Override
   public void setRetiredShards(IntPredicate isRetired) {
     isRetiredShard = isRetired;
+  }
+
+  @Override
+  public void setDiskOrigin(int lastEarlierShardId, Set<Integer> voterShardIds) {
+    this.lastEarlierShardId = lastEarlierShardId;
   }
 
   @Override

@@ -49,6 +49,21 @@ class ShardMergeTest {
   }
 
   @Test
+  void onlyAnErasedDiskCountsLaterShardsAsPossiblyLost() {
+    createAndDeleteWideQueues(1);
+    List<FakeBroker> brokers = cluster.brokers.subList(4, 6);
+    brokers.forEach(FakeBroker::killProcess);
+    brokers.get(1).wipeDisk();
+    brokers.forEach(FakeBroker::startProcess);
+    cluster.loop.advanceMs(2000);
+
+    assertThat(brokers.get(0).lastEarlierShardId).isEqualTo(initialShardIds.size() - 1);
+    assertThat(brokers.get(1).lastEarlierShardId)
+        .isGreaterThanOrEqualTo(cluster.shards.size() - 1)
+        .isLessThan(Integer.MAX_VALUE);
+  }
+
+  @Test
   void shardWithRowsStaysAndAbsorbsItsSuccessors() {
     createAndDeleteWideQueues(1);
     FakeShard used = cluster.shards.get(initialShardIds.size() + 1);

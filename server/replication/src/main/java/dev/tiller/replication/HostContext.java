@@ -11,6 +11,7 @@ import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
 import dev.tiller.shard.DiskReserve;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -44,6 +45,10 @@ final class HostContext {
   /** See {@link dev.tiller.shard.replica.ReplicaManager#setRetiredShards}. */
   volatile IntPredicate isRetiredShard = shardId -> false;
 
+  /** See {@link dev.tiller.shard.replica.ReplicaManager#setDiskOrigin}. */
+  volatile int lastEarlierShardId = Integer.MAX_VALUE;
+
+  volatile Set<Integer> voterShardIds = Set.of();
   volatile int featureLevel = FeatureLevel.V3;
   volatile CpuSupply cpuSupply = CpuSupply.SUFFICIENT;
 

@@ -362,9 +362,21 @@ final class LocalShard implements SnapshotReceiver.Target {
 
   void onTick() {
     snapshotReceiver.onTick();
+    if (replica != null && isMissedPart(replica) && host.voterShardIds.contains(shardId)) {
+      onSplitSkipped(InitialVerification.UNVERIFIED, skippedRange);
+    }
     if (replica != null && !isRetiredWithoutRows()) {
       replica.onTick();
     }
+  }
+
+  /** Returns whether {@code current} is EMPTY, although no disk of this broker held the shard. */
+  @Override
+  public boolean isMissedPart(Replica current) {
+    return current.node.getVerification() == Verification.EMPTY
+        && shardId > host.lastEarlierShardId
+        && !hasHistory()
+        && !log.hasLoss();
   }
 
   /** Leaves a tombstone that still votes, and that the leader answers with a snapshot. */

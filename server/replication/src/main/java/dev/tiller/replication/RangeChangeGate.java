@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  *
  * <p>A replica that is behind may never be able to continue, and is then rebuilt from a snapshot:
  * (1) its shard absorbs a range; (2) a split gives that range to a child; (3) the child's snapshot
- * arrives here first, since it overlaps no local replica. Owned by the shard's loop.
+ * arrives here first, since it overlaps no local replica. From feature level 5, {@link
+ * ShardDirectory#hasLaggingAncestor} refuses that snapshot. Owned by the shard's loop.
  */
 final class RangeChangeGate implements Predicate<Entry> {
   private final int shardId;

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -199,6 +200,12 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public void setRetiredShards(IntPredicate isRetired) {
     host.isRetiredShard = isRetired;
+  }
+
+  @Override
+  public void setDiskOrigin(int lastEarlierShardId, Set<Integer> voterShardIds) {
+    host.voterShardIds = Set.copyOf(voterShardIds);
+    host.lastEarlierShardId = lastEarlierShardId;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Verification;
+import dev.tiller.replication.format.AncestorSplit;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SplitRecord;
 import dev.tiller.replication.rows.BufferStack;
@@ -40,12 +42,16 @@ final class ReplicaRows {
    */
   private static final int MAX_HOLD_TICKS = 5;
 
+  /** A replica that has missed more generations of splits is unlikely to continue from a log. */
+  private static final int MAX_ANCESTOR_COUNT = 32;
+
   final BufferStack buffers;
   final CommittedEntryBuffer committedEntries;
   private final ShardIo shard;
   private final HostContext host;
   private final RaftNode node;
   private final List<SplitRecord> splits;
+  private final List<AncestorSplit> ancestors;
   private KeyRange range;
   private long rangeVersion;
   private long checkpointIndex;
@@ -59,6 +65,7 @@ final class ReplicaRows {
     host = shard.loop.host;
     committedEntries = new CommittedEntryBuffer(buffers, host.memory);
     splits = new ArrayList<>(checkpoint.getSplitsList());
+    ancestors = checkpoint.getAncestorsList();
     range = Records.toKeyRange(checkpoint.getRange());
     rangeVersion = checkpoint.getRangeVersion();
     checkpointIndex = checkpoint.getApplied().getIndex();
@@ -125,6 +132,7 @@ final class ReplicaRows {
         .setApplied(node.describeSnapshot(index))
         .setRangeVersion(rangeVersion)
         .addAllSplits(splits)
+        .addAllAncestors(ancestors)
         .setLeaderId(node.getLeaderId())
         .build();
   }
@@ -220,6 +228,7 @@ final class ReplicaRows {
                 childRange, node.getAppliedMetadata().getMembership(), leaderId)
             .toBuilder()
             .setRangeVersion(rangeVersion)
+            .addAllAncestors(listAncestorsOfChild())
             .build();
     host.directory.assignLoop(childId, leaderId);
     host.directory.setBeingCreated(childId, true);
@@ -228,6 +237,21 @@ final class ReplicaRows {
       batch.put(MetadataKind.EMPTY_REPLICA.createKey(childId), ByteString.EMPTY);
     }
     return () -> host.loops.startChild(childId, child, inherited, onStarted);
+  }
+
+  /** Call it after the split has shortened {@link #range}. */
+  private List<AncestorSplit> listAncestorsOfChild() {
+    if (host.featureLevel < FeatureLevel.V5) {
+      return List.of();
+    }
+    List<AncestorSplit> result = new ArrayList<>(ancestors);
+    result.add(
+        AncestorSplit.newBuilder()
+            .setShardId(shard.shardId)
+            .setRangeVersion(rangeVersion)
+            .setEndKey(range.end())
+            .build());
+    return result.subList(Math.max(0, result.size() - MAX_ANCESTOR_COUNT), result.size());
   }
 
   private void releaseBuffer(WriteBuffer frozen) {

@@ -5,6 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.replication.format.AncestorSplit;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.ShardLoad;
 import java.util.Comparator;
@@ -194,6 +195,28 @@ final class ShardDirectory {
 
   boolean isBeingCreated(int shardId) {
     return getEntry(shardId).isBeingCreated;
+  }
+
+  /**
+   * Returns whether a local replica has yet to apply one of {@code ancestors}. It would write the
+   * descendant's rows until then, also if it must first absorb their range, so that the two do not
+   * overlap yet. The descendant must therefore not install a snapshot.
+   */
+  boolean hasLaggingAncestor(List<AncestorSplit> ancestors) {
+    for (AncestorSplit split : ancestors) {
+      Entry entry = entries.get(split.getShardId());
+      if (entry != null && (entry.isBeingCreated || isBeforeSplit(entry.route, split))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isBeforeSplit(@Nullable ShardRoute route, AncestorSplit split) {
+    return route != null
+        && (route.getRangeVersion() < split.getRangeVersion()
+            || (route.getRangeVersion() == split.getRangeVersion()
+                && route.getEndKey() > split.getEndKey()));
   }
 
   /** Records whether an assigned shard's replica has unreadable rows. */

@@ -41,6 +41,8 @@ final class SnapshotReceiver {
 
     boolean hasHistory();
 
+    boolean isMissedPart(Replica current);
+
     void recordSkippedSplit(
         int childId, int leaderId, InitialVerification inherited, CheckpointBatch batch);
 
@@ -92,6 +94,7 @@ final class SnapshotReceiver {
     boolean isAccepted =
         (transfer != null && transfer.offer.getTransferId() == offer.getTransferId())
             || (isNeeded(offer, replica)
+                && !host.directory.hasLaggingAncestor(offer.getCheckpoint().getAncestorsList())
                 && !shouldContinueTransfer(senderId, offer)
                 && startTransfer(
                     new Transfer(senderId, offer, eventLoop.getMonotonicMs()), replica));
@@ -186,7 +189,7 @@ final class SnapshotReceiver {
       host.snapshotThrottle.receiverPermits.release();
       return false;
     }
-    if (isUnrecordedPart(replica, range)) {
+    if (target.isMissedPart(replica) || isUnrecordedPart(replica, range)) {
       target.onSplitSkipped(InitialVerification.UNVERIFIED, range);
       replica = Objects.requireNonNull(target.getReplica());
     }
@@ -217,7 +220,8 @@ final class SnapshotReceiver {
 
   /**
    * Only its parent's offer names a part. After several missed splits, the part's own offer can
-   * come first, and it must not then count as a lost disk.
+   * come first, and it must not then count as a lost disk. This covers the parts from before the
+   * broker knew its disk's origin.
    */
   private boolean isUnrecordedPart(Replica replica, KeyRange range) {
     return !target.hasHistory()

@@ -17,6 +17,7 @@ import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.shard.replica.SplitResult;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -190,6 +191,38 @@ class MissingReplicaTest {
     if (isRestarted) {
       third.restart();
     }
+
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  void missedShardIsNoLostDiskOnlyIfItIsNewerThanTheDiskAndHasTheBrokerAsAVoter() {
+    splitWithoutThirdAndEmptySecond();
+    removeReplica(third, SHARD_ID, Map.of());
+
+    third.getManager().setDiskOrigin(CHILD_ID, Set.of(CHILD_ID));
+    assertShardWaits(CHILD_ID);
+    third.getManager().setDiskOrigin(SHARD_ID, Set.of());
+    assertShardWaits(CHILD_ID);
+    third.getManager().setDiskOrigin(SHARD_ID, Set.of(CHILD_ID));
+
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  void partWhoseOfferComesFirstIsNoLostDiskAfterARestart() {
+    cluster.assertStoresConverge();
+    third.crash();
+    splitShard(SHARD_ID, CHILD_ID, CHILD_START_KEY);
+    cluster.incrementCounters(1);
+    moveShard(SHARD_ID, List.of(1, 2, 4));
+    third.start();
+    third.getManager().setDiskOrigin(SHARD_ID, Set.of());
+    removeReplica(third, SHARD_ID, Map.of());
+    cluster.waitUntil(() -> third.getMetric("snapshots.installed") == 1);
+
+    cluster.listBrokers().forEach(TestBroker::restart);
+    startEmpty(second);
 
     cluster.assertStoresConverge();
   }

@@ -11,6 +11,7 @@ import dev.tiller.protocol.wire.ShardRoute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
  */
 final class LocalView {
   private final AgentContext context;
+  private final DiskOrigin diskOrigin;
   private final List<Consumer<Routing>> routingWaiters = new ArrayList<>();
   private boolean isPollingRouting;
   private List<ReplicaReport> reports = List.of();
@@ -30,6 +32,11 @@ final class LocalView {
 
   LocalView(AgentContext context) {
     this.context = context;
+    diskOrigin = new DiskOrigin(context);
+  }
+
+  DiskOrigin getDiskOrigin() {
+    return diskOrigin;
   }
 
   Routing getRouting() {
@@ -90,6 +97,15 @@ final class LocalView {
                     shard -> shard.getRoute().getShardId(), ShardRecord::getMembershipIndex));
     context.environment().replicas().setExclusionIndexes(membershipIndexes);
     context.environment().replicas().setRetiredShards(createRetiredShardTest());
+    Set<Integer> voterShardIds =
+        context.metadata().getShards().stream()
+            .map(shard -> shard.getRoute().getShardId())
+            .filter(shardId -> !membershipIndexes.containsKey(shardId))
+            .collect(Collectors.toUnmodifiableSet());
+    context
+        .environment()
+        .replicas()
+        .setDiskOrigin(diskOrigin.getLastEarlierShardId(), voterShardIds);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
@@ -105,6 +106,16 @@ public interface ReplicaManager {
    * @param isRetired takes a shard ID, on any thread
    */
   void setRetiredShards(IntPredicate isRetired);
+
+  /**
+   * States that no earlier disk of this broker held a shard with an ID above {@code
+   * lastEarlierShardId}. If this disk has no record of such a shard, the broker has only missed its
+   * split, and does not count as a lost disk. That holds even if the shard's parent is retired.
+   *
+   * @param voterShardIds the shards in which this broker is a voter. In any other, it counts as a
+   *     lost disk until a leader offers a snapshot: it may be a former member with an old disk.
+   */
+  void setDiskOrigin(int lastEarlierShardId, Set<Integer> voterShardIds);
 
   /** Sets the cluster's feature level, from which voters may be demoted. */
   void setFeatureLevel(int featureLevel);

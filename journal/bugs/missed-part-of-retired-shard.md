@@ -1,0 +1,19 @@
+# An intact broker counted as an empty disk after a missed split and a merge
+
+**Found by** two model testers. A broker was down while a shard split off a part, that part split again, and the middle shard merged back. With one real disk loss, or with two such
+brokers of five, the last part had two empty voters and waited for ever. A restart between the snapshots of a chain of splits had the same effect without a merge.
+
+**Cause.** A broker without a replica claims `EMPTY`. Only the parent could correct that, by its log, its snapshot or its removal, which assumes that a parent outlives its parts.
+The fallback, a set of skipped route keys, was only in memory and applied only to a leader's offer.
+
+**Fix.** Each data directory stores the last shard ID that the controller had issued once the directory had its broker's ID. No earlier disk held a shard with a higher ID.
+If this disk has no record of it either, the broker has only missed its split, and starts `UNVERIFIED`. That needs a leader's offer, or a metadata cache that lists the broker as a voter.
+A rolled-back disk gets the same answer, as it would from the parent's snapshot.
+
+**Rejected.** Storing the skipped route keys, and using them for member shards. A missed part can absorb a range that this broker never held, and split again there, so no range covers all descendants.
+
+**Cost.** One local record, and one fetch of the metadata at a directory's first start with this release. The earlier rules stay for shards from before that start.
+A broker must keep its record of each removed replica, as it did.
+
+**Tests.** `MissedMergeScenarioTest.brokerThatMissedAPartOfARetiredShardIsNoLostDisk`; `MissingReplicaTest.partWhoseOfferComesFirstIsNoLostDiskAfterARestart` and
+`missedShardIsNoLostDiskOnlyIfItIsNewerThanTheDiskAndHasTheBrokerAsAVoter`; `ShardMergeTest.onlyAnErasedDiskCountsLaterShardsAsPossiblyLost`.

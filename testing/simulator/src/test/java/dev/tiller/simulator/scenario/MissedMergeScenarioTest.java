@@ -1,0 +1,164 @@
+package dev.tiller.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.Message;
+import dev.tiller.client.Producer;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.simulator.cluster.ReplicaInspector;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.runtime.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The third broker misses splits and merges of one shard, and a second broker then fails. */
+class MissedMergeScenarioTest {
+  private static final int POLL_MS = 100;
+  private static final int MAX_POLL_COUNT = 100;
+
+  private record Queue(String name, long startKey) {}
+
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+  private SimulatedCluster cluster;
+  private Scheduler scheduler;
+  private AdminClient admin;
+  private Producer producer;
+  private SimulatedBroker absent;
+
+  /** Adjacent queues of the last shard, in the order of their route keys. */
+  private List<Queue> queues;
+
+  @Test
+  void brokerThatMissedAPartOfARetiredShardIsNoLostDisk() {
+    startCluster(
+        Map.of(
+            "replication.disk.wal-retention-ms",
+            "300",
+            "replication.checkpoints.interval-ms",
+            "500"));
+    absent.crashProcess(false);
+    splitAt(queues.get(1).startKey() + 1);
+    splitAt(queues.get(2).startKey());
+    deleteAndAwaitMerge(queues.get(1));
+    sendMessages(queues.get(0), 200);
+    scheduler.runForMs(3000);
+
+    cluster.listBrokers().subList(0, 2).forEach(broker -> broker.crashProcess(false));
+    cluster.listBrokers().get(1).getDisk().eraseData();
+    cluster.listBrokers().forEach(SimulatedBroker::startProcess);
+
+    new ReplicaInspector(cluster).awaitEqualReplicas();
+    sendMessages(queues.get(2), 1);
+  }
+
+  @Test
+  void laterPartDoesNotOvertakeTheReplicaThatHasAMergeToApply() {
+    startCluster(
+        Map.of(
+            "replication.checkpoints.interval-ms", "120000",
+            "replication.checkpoints.wal-bytes", "10000000",
+            "replication.disk.wal-retention-ms", "120000",
+            "replication.disk.max-retained-wal-bytes", "100000000",
+            "replication.raft.max-append-bytes", "256",
+            "replication.raft.max-inflight-bytes", "1024",
+            "replication.raft.demotion-ticks", "10000"));
+    splitAt(queues.get(3).startKey() + 1);
+    scheduler.runForMs(1000);
+    setAbsentBrokerIsolated(20_000);
+    long endMs = scheduler.getNowMs() + 20_000;
+    sendMessages(queues.get(0), 600);
+    deleteAndAwaitMerge(queues.get(3));
+    splitAt(RouteKeys.END_KEY - 1);
+    splitAt(queues.get(1).startKey());
+    assertThat(scheduler.getNowMs()).isLessThan(endMs);
+    absent.setNetworkDelayMs(50);
+
+    scheduler.runForMs(endMs + 3000 - scheduler.getNowMs());
+    cluster.listBrokers().get(0).crashProcess(false);
+
+    cluster.awaitSuccess(() -> producer.send(createMessage(queues.get(1))));
+    assertThat(meters.counter("tiller.replication.replicas.discarded").count()).isZero();
+  }
+
+  private void startCluster(Map<String, String> settings) {
+    Map<String, String> allSettings = new HashMap<>(settings);
+    allSettings.put("control.planner.merge-delay-ms", "1000");
+    allSettings.put("control.planner.shards-per-broker", "1");
+    allSettings.put("control.planner.repair-delay-ms", "600000");
+    allSettings.put("queue.timing.session-retention-ms", "600000");
+    cluster =
+        Stream.iterate(1L, seed -> seed + 1)
+            .map(seed -> new SimulatedCluster(new Scheduler(seed, null), meters, allSettings))
+            .filter(candidate -> candidate.listBrokers().size() == 3)
+            .findFirst()
+            .orElseThrow();
+    scheduler = cluster.getScheduler();
+    admin = cluster.getAdmin();
+    producer = cluster.getOperatorClient().openProducer();
+    absent = cluster.listBrokers().get(2);
+    cluster.awaitResult(admin.setBalancingEnabled(false));
+    List<Queue> allQueues = new ArrayList<>();
+    for (int number = 0; number < 16; number++) {
+      String name = "queue" + number;
+      int queueId = cluster.awaitResult(admin.createQueue(name, QueueOptions.DEFAULT)).id();
+      allQueues.add(new Queue(name, RouteKeys.getQueueStart(queueId)));
+    }
+    allQueues.sort(Comparator.comparingLong(Queue::startKey));
+    queues = allQueues.subList(allQueues.size() - 4, allQueues.size());
+    assertThat(findShard(queues.get(0).startKey()).endKey()).isEqualTo(RouteKeys.END_KEY);
+  }
+
+  private void setAbsentBrokerIsolated(long durationMs) {
+    String host = absent.getProcess().getHost();
+    for (SimulatedBroker peer : cluster.listBrokers().subList(0, 2)) {
+      cluster.getNetwork().blockPath(host, peer.getProcess().getHost(), durationMs);
+      cluster.getNetwork().blockPath(peer.getProcess().getHost(), host, durationMs);
+    }
+  }
+
+  private void sendMessages(Queue queue, int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.awaitResult(producer.send(createMessage(queue)));
+    }
+  }
+
+  private void splitAt(long key) {
+    for (int count = 0; findShard(key).startKey() != key; count++) {
+      assertThat(count).isLessThan(MAX_POLL_COUNT);
+      int shardId = findShard(key).shardId();
+      cluster.awaitResult(admin.splitShard(shardId, key).exceptionally(failure -> null));
+      scheduler.runForMs(POLL_MS);
+    }
+  }
+
+  private void deleteAndAwaitMerge(Queue queue) {
+    cluster.awaitSuccess(
+        () -> admin.deleteQueue(queue.name(), RouteKeys.getQueueId(queue.startKey())));
+    for (int count = 0; findShard(queue.startKey() + 1).startKey() > queue.startKey(); count++) {
+      assertThat(count).isLessThan(MAX_POLL_COUNT);
+      scheduler.runForMs(POLL_MS);
+    }
+  }
+
+  private ClusterStatus.Shard findShard(long key) {
+    return cluster.awaitSuccess(() -> admin.getClusterStatus(true)).shards().stream()
+        .filter(shard -> shard.startKey() <= key && key < shard.endKey())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Message createMessage(Queue queue) {
+    return Message.of(queue.name(), "key", new byte[200]);
+  }
+}
