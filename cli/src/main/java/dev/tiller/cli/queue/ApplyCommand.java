@@ -1,6 +1,7 @@
 package dev.tiller.cli.queue;
 
 import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.gateway.json.JsonOutput;
@@ -38,9 +39,13 @@ final class ApplyCommand extends ClientCommand {
       if (!dryRun) {
         runStep(step);
       }
-      printStep(step);
+      if (step.isChange()) {
+        printStep(step);
+      }
     }
-    printNotice((dryRun ? "Changes to make: " : "Changes made: ") + steps.size());
+    printNotice(
+        (dryRun ? "Changes to make: " : "Changes made: ")
+            + steps.stream().filter(CatalogPlan.Step::isChange).count());
   }
 
   private static void runStep(CatalogPlan.Step step) {
@@ -48,6 +53,10 @@ final class ApplyCommand extends ClientCommand {
       step.write().get().join();
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof TillerException failure) {
+        // A file may describe what another team administers.
+        if (!step.isChange() && failure.getCode() == ErrorCode.PERMISSION_DENIED) {
+          return;
+        }
         throw new TillerException(
             failure.getCode(),
             "stopped at %s \"%s\": %s".formatted(step.kind(), step.name(), failure.getDetail()));

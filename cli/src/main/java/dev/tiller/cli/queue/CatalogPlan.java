@@ -31,13 +31,20 @@ final class CatalogPlan {
   /** {@code from} is null in a new object. */
   record Difference(@Nullable JsonNode from, JsonNode to) {}
 
-  /** One write. {@code changes} is by the name of the setting. */
+  /**
+   * One write. {@code changes} is by the name of the setting. A write without any waits until the
+   * shards have confirmed an earlier change, which the controller's reads already show.
+   */
   record Step(
       String kind,
       String name,
       boolean creates,
       Map<String, Difference> changes,
-      Supplier<CompletableFuture<?>> write) {}
+      Supplier<CompletableFuture<?>> write) {
+    boolean isChange() {
+      return creates || !changes.isEmpty();
+    }
+  }
 
   /** From the names of the Java records' components to the JSON fields that differ from them. */
   private static final Map<String, String> FIELD_NAMES =
@@ -78,12 +85,9 @@ final class CatalogPlan {
     Map<String, QuotaInfo> current = new HashMap<>();
     admin.getQuotaAdmin().listQuotas().join().forEach(quota -> current.put(quota.prefix(), quota));
     for (Map.Entry<String, QuotaLimits> quota : file.quotas().entrySet()) {
-      addStep(
-          "quota",
-          quota.getKey(),
-          current.get(quota.getKey()),
-          quota.getValue(),
-          () -> admin.getQuotaAdmin().setQuota(quota.getKey(), quota.getValue()));
+      Supplier<CompletableFuture<?>> write =
+          () -> admin.getQuotaAdmin().setQuota(quota.getKey(), quota.getValue());
+      addStep("quota", quota.getKey(), current.get(quota.getKey()), quota.getValue(), write, write);
     }
   }
 
@@ -113,7 +117,13 @@ final class CatalogPlan {
   }
 
   private void addQueueStep(String name, @Nullable Record current, QueueOptions options) {
-    addStep("queue", name, current, options, () -> admin.putQueue(name, options));
+    addStep(
+        "queue",
+        name,
+        current,
+        options,
+        () -> admin.putQueue(name, options),
+        () -> admin.updateQueue(name, QueueOptions.DEFAULT));
   }
 
   private void planTopic(String name, CatalogFile.Topic topic) {
@@ -124,7 +134,8 @@ final class CatalogPlan {
         name,
         current,
         new TopicSettings(topic.idempotencyWindow()),
-        () -> topics.putTopic(name, topic.idempotencyWindow()));
+        () -> topics.putTopic(name, topic.idempotencyWindow()),
+        () -> topics.putTopic(name));
     Map<String, TopicInfo.Subscription> subscriptions = new HashMap<>();
     if (current != null) {
       current.subscriptions().forEach(existing -> subscriptions.put(existing.queue(), existing));
@@ -148,7 +159,9 @@ final class CatalogPlan {
                           name + "/" + queue,
                           existing,
                           new CatalogFile.Subscription(filter),
-                          () -> topics.putSubscription(name, queue, filter));
+                          () -> topics.putSubscription(name, queue, filter),
+                          // The step of the topic has confirmed its subscriptions.
+                          () -> CompletableFuture.completedFuture(null));
               if (existing == null
                   || existing.headerEquals().entrySet().containsAll(filter.entrySet())) {
                 addition.run();
@@ -176,7 +189,8 @@ final class CatalogPlan {
       String name,
       @Nullable Record current,
       Record desired,
-      Supplier<CompletableFuture<?>> write) {
+      Supplier<CompletableFuture<?>> write,
+      Supplier<CompletableFuture<?>> confirmation) {
     ObjectNode currentFields = current == null ? null : JsonOutput.toObject(current);
     Map<String, Difference> changes = new LinkedHashMap<>();
     for (Map.Entry<String, JsonNode> field : JsonOutput.toObject(desired).properties()) {
@@ -188,9 +202,8 @@ final class CatalogPlan {
             FIELD_NAMES.getOrDefault(field.getKey(), field.getKey()), new Difference(from, to));
       }
     }
-    if (current == null || !changes.isEmpty()) {
-      steps.add(new Step(kind, name, current == null, changes, write));
-    }
+    boolean isChange = current == null || !changes.isEmpty();
+    steps.add(new Step(kind, name, current == null, changes, isChange ? write : confirmation));
   }
 
   private static <T> @Nullable T findObject(CompletableFuture<T> read) {

@@ -1,0 +1,70 @@
+package dev.tiller.cli.queue;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.runtime.Scheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Applies a file to a simulated cluster whose shards learn of no change. */
+class CatalogConfirmationTest {
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(new Scheduler(1, null), new SimpleMeterRegistry(), Map.of());
+  private final AdminClient admin =
+      (AdminClient) wrapAsBlocking(AdminClient.class, cluster.getAdmin());
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'queues': [{'name': 'billing', 'message_ttl_ms': 0}]}",
+        "{'topics': [{'name': 'events', 'subscriptions': [{'queue': 'billing'}]}]}",
+        "{'quotas': [{'prefix': 'bill', 'max_queues': 5}]}"
+      })
+  void repetitionFailsWhileTheChangeIsUnconfirmed(String catalog) throws IOException {
+    applyCatalog(
+        "{'queues': [{'name': 'billing', 'message_ttl_ms': '1h'}], 'topics': [{'name': 'events'}]}");
+    cluster
+        .getNetwork()
+        .holdRequests(
+            body -> ProtobufRequest.unwrapRequest(body).hasLogCatalogVersion(), 1_000_000);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> applyCatalog(catalog)).hasMessageContaining("OUTCOME_UNKNOWN");
+    }
+  }
+
+  private void applyCatalog(String catalog) throws IOException {
+    Path file = Files.writeString(directory.resolve("catalog.json"), catalog.replace('\'', '"'));
+    for (CatalogPlan.Step step : CatalogPlan.planSteps(admin, CatalogFile.readFile(file))) {
+      step.write().get().join();
+    }
+  }
+
+  /** Each call runs the simulation until its future is done. */
+  private Object wrapAsBlocking(Class<?> type, Object target) {
+    return Proxy.newProxyInstance(
+        type.getClassLoader(),
+        new Class<?>[] {type},
+        (proxy, method, arguments) -> {
+          Object result = method.invoke(target, arguments);
+          if (result instanceof CompletableFuture<?> future) {
+            cluster.awaitResult(future.handle((value, failure) -> true));
+            return future;
+          }
+          return wrapAsBlocking(method.getReturnType(), result);
+        });
+  }
+}
