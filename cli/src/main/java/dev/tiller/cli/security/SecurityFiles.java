@@ -1,12 +1,14 @@
 package dev.tiller.cli.security;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
 
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.transport.netty.PemFiles;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.StringWriter;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,12 +64,13 @@ public record SecurityFiles(Path directory) {
     }
     CertificateAuthority authority = CertificateAuthority.generateAuthority();
     writeBrokerCertificate(authority, hosts, validity);
-    Files.writeString(getCaFile(), encodePem(authority.certificate()));
-    Files.copy(getCaFile(), broker.getCaFile());
+    writeCertificate(getCaFile(), authority.certificate());
+    writeCertificate(broker.getCaFile(), authority.certificate());
     writeSecret(getCaKeyFile(), encodePem(new JcaPKCS8Generator(authority.key(), null)));
     ClusterCredential credential = ClusterCredential.generate();
     writeSecret(broker.getCredentialFile(), credential.secret() + "\n");
     writeSecret(getRootTokenFile(), credential.deriveRootToken() + "\n");
+    syncFile(directory.resolve(".."));
   }
 
   /** Returns the hosts of the broker certificate, or none if its file does not exist. */
@@ -101,15 +104,31 @@ public record SecurityFiles(Path directory) {
     SecurityDirectory broker = getBrokerDirectory();
     Files.createDirectories(broker.path());
     writeSecret(broker.getKeyFile(), encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)));
-    Files.writeString(broker.getCertificateFile(), encodePem(certificate));
+    writeCertificate(broker.getCertificateFile(), certificate);
   }
 
   /** A temporary file is created readable by its owner only, and keeps that mode when renamed. */
   private void writeSecret(Path file, String content) throws IOException {
-    Files.move(
-        Files.writeString(Files.createTempFile(directory, "secret", null), content),
-        file,
-        ATOMIC_MOVE);
+    replaceFile(file, Files.writeString(Files.createTempFile(directory, "secret", null), content));
+  }
+
+  private static void writeCertificate(Path file, X509CertificateHolder certificate)
+      throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    replaceFile(file, Files.writeString(temporaryFile, encodePem(certificate)));
+  }
+
+  /** After a power loss, {@code file} is whole, and new if this has returned. */
+  private static void replaceFile(Path file, Path temporaryFile) throws IOException {
+    syncFile(temporaryFile);
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    syncFile(requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  private static void syncFile(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   private static String encodePem(Object object) throws IOException {

@@ -14,6 +14,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +68,29 @@ class SecurityCommandTest {
       return certificate.getSubjectAlternativeNames().stream()
           .map(name -> (String) name.get(1))
           .toList();
+    }
+  }
+
+  @Test
+  void syncsEveryFileAndItsDirectory(@TempDir Path eventDirectory) throws IOException {
+    Path eventFile = eventDirectory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      runCommand("init");
+      recording.stop();
+      recording.dump(eventFile);
+    }
+
+    List<Path> syncedPaths =
+        RecordingFile.readAllEvents(eventFile).stream()
+            .map(event -> Path.of(event.getString("path")))
+            .filter(path -> path.startsWith(directory))
+            .toList();
+    assertThat(syncedPaths).contains(directory, directory.resolve("broker"));
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(syncedPaths.stream().filter(path -> !Files.isDirectory(path)))
+          .hasSize((int) files.filter(Files::isRegularFile).count());
     }
   }
 
