@@ -40,7 +40,9 @@ final class MessageReader implements Closeable {
   MessageReader(
       InputStream input, String sourceName, @Nullable String defaultQueue, boolean defaultIsTopic)
       throws IOException {
-    parser = JsonInput.FACTORY.createParser(new StrictTextInputStream(new ObservedInput(input)));
+    parser =
+        JsonInput.FACTORY.createParser(
+            new LineEndInputStream(new StrictTextInputStream(new ObservedInput(input))));
     fields = new JsonInput(parser, (code, cause) -> createError(cause));
     this.sourceName = sourceName;
     this.defaultQueue = defaultQueue;

@@ -33,6 +33,15 @@ class MessageReaderTest {
     assertThat(messages.get(1).delay()).hasMillis(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\r\n", "\n\r", "\r"})
+  void errorNamesTheLineWhateverItsEnd(String lineEnd) {
+    String text =
+        String.join(lineEnd, "{\"body\":\"a\"}", "", "{\"body\":\"b\"}", "{\"body\":\"\r\"}");
+
+    assertThatThrownBy(() -> readMessages(text)).hasMessageContaining("input line 4: invalid JSON");
+  }
+
   @Test
   void acceptsADelayWithUnits() throws IOException {
     assertThat(readMessages("{\"body\":\"a\",\"delay_ms\":\"1h30m\"}").get(0).delay())
