@@ -3,6 +3,7 @@ package dev.tiller.cli.backup;
 import dev.tiller.backup.BackupLocations;
 import dev.tiller.client.admin.BackupLocation;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 
 /** Parses the LOCATION of a command. */
@@ -40,7 +41,7 @@ public final class Locations {
               requireVariable(environment, "AWS_SECRET_ACCESS_KEY"),
               environment.getOrDefault("AWS_SESSION_TOKEN", "")));
     }
-    if (text.isBlank() || text.contains("://")) {
+    if (text.isBlank() || text.contains("://") || text.toLowerCase(Locale.ROOT).startsWith("s3:")) {
       throw new IllegalArgumentException(
           "a backup location must be a directory or start with " + BackupLocations.S3_PREFIX);
     }

@@ -46,7 +46,8 @@ public final class DirectoryLocation implements BackupLocation {
     }
     try (Stream<Path> entries = Files.list(root)) {
       return entries
-          .filter(Files::isDirectory)
+          // An entry whose type cannot be read may be the newest backup.
+          .filter(entry -> !Files.isRegularFile(entry))
           .map(entry -> entry.getFileName().toString())
           .toList();
     }

@@ -83,6 +83,12 @@ class S3LocationTest {
   }
 
   @Test
+  void misspelledUrlIsNoDirectory() {
+    assertThatThrownBy(() -> Locations.parseLocation("s3:/backups", server.getEnvironment()))
+        .hasMessageContaining("s3://");
+  }
+
+  @Test
   void endpointWithPasswordIsRefused() {
     Map<String, String> environment = new HashMap<>(server.getEnvironment());
     environment.put("AWS_ENDPOINT_URL", "http://user:password@127.0.0.1:" + server.port());
