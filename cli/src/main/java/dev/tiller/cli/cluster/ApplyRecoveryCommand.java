@@ -6,6 +6,7 @@ import dev.tiller.cli.backup.LocationCommand;
 import dev.tiller.controller.wire.SavedMembership;
 import dev.tiller.recovery.RecoveryInstaller;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,7 +49,10 @@ final class ApplyRecoveryCommand extends LocationCommand {
     for (Map.Entry<Path, SavedMembership> broker : pendingBrokers.entrySet()) {
       printNotice("Applying the recovery to " + broker.getKey());
       try (OfflineStorage storage = new OfflineStorage(broker.getKey())) {
-        installer.applyRecovery(broker.getValue(), storage.createHostStorage());
+        installer.applyRecovery(
+            broker.getValue(),
+            storage.createHostStorage(),
+            Files.getFileStore(broker.getKey()).getUsableSpace());
       }
     }
     printResult(

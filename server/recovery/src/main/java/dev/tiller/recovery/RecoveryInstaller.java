@@ -15,6 +15,7 @@ import dev.tiller.controller.metadata.RecordKeys;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.SavedMembership;
 import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.replication.recovery.ReplicaReplacement;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.shard.KeyRange;
@@ -108,8 +109,14 @@ public final class RecoveryInstaller {
     }
   }
 
-  /** Makes the broker that {@link #checkDirectory} returned a member of the new cluster. */
-  public void applyRecovery(SavedMembership saved, HostStorage storage) throws IOException {
+  /**
+   * Makes the broker that {@link #checkDirectory} returned a member of the new cluster.
+   *
+   * @param freeBytes those of the broker's volume
+   * @throws IllegalArgumentException before it deletes anything, if the new replicas cannot fit
+   */
+  public void applyRecovery(SavedMembership saved, HostStorage storage, long freeBytes)
+      throws IOException {
     Set<Integer> keptShardIds =
         manifest.getShardsList().stream()
             .filter(shard -> shard.getFilesCount() == 0)
@@ -124,6 +131,9 @@ public final class RecoveryInstaller {
             .addAllRecords(metadata.listRecords())
             .build();
     try (ReplicaReplacement replacement = new ReplicaReplacement(storage)) {
+      if (saved.getUnfinishedRecoveryId().isEmpty()) {
+        checkCapacity(saved, freeBytes + replacement.estimateFreedBytes(keptShardIds));
+      }
       replacement.deleteReplicas(
           keptShardIds, RecordKeys.MEMBERSHIP_RECORD_NAME, unfinished.toByteString());
       for (ShardBackup shard : listRebuiltShards(saved.getBrokerId())) {
@@ -137,6 +147,21 @@ public final class RecoveryInstaller {
       }
       replacement.finish(RecordKeys.MEMBERSHIP_RECORD_NAME, finished.toByteString());
     }
+  }
+
+  private void checkCapacity(SavedMembership saved, long capacityBytes) {
+    long sizeBytes =
+        listRebuiltShards(saved.getBrokerId()).stream()
+            .filter(shard -> shard.getShardId() != RouteKeys.CONTROLLER_SHARD_ID)
+            .mapToLong(BackupReader::getSizeBytes)
+            .sum();
+    checkArgument(
+        sizeBytes <= capacityBytes,
+        "the rebuilt shards of broker %s need %s bytes, but its volume would have room for %s."
+            + " Nothing was deleted there; enlarge it, or recover on empty brokers",
+        saved.getAddress(),
+        sizeBytes,
+        capacityBytes);
   }
 
   private List<ShardBackup> listRebuiltShards(int brokerId) {

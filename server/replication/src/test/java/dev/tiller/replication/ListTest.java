@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.recovery.ReplicaReplacement;
 import dev.tiller.replication.recovery.StoppedBroker;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -78,6 +80,26 @@ class ListTest {
     assertThat(scanRows()).isEqualTo(ROWS);
     assertThat(cluster.await(readRow(ROWS.get(7)))).isEqualTo(ROWS.get(7).value());
     assertNoRepairs();
+  }
+
+  @Test
+  void deletionOfAStoppedReplicaFreesItsSegments() {
+    storeBacklog();
+    long archivedBytes = follower.getWal().getUsage().archivedBytes();
+    follower.crash();
+
+    try (ReplicaReplacement replacement = new ReplicaReplacement(follower)) {
+      long keptEstimate = replacement.estimateFreedBytes(Set.of(SHARD_ID));
+      replacement.deleteReplicas(Set.of(SHARD_ID), "record", ByteString.EMPTY);
+      assertThat(keptEstimate).isZero();
+      assertThat(follower.getWal().getUsage().archivedBytes())
+          .isPositive()
+          .isEqualTo(archivedBytes);
+
+      assertThat(replacement.estimateFreedBytes(Set.of())).isGreaterThanOrEqualTo(archivedBytes);
+      replacement.deleteReplicas(Set.of(), "record", ByteString.EMPTY);
+      assertThat(follower.getWal().getUsage().archivedBytes()).isZero();
+    }
   }
 
   @Test

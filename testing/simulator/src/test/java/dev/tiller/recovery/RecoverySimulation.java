@@ -12,6 +12,7 @@ import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.disk.SimulatedDisk;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -110,7 +111,10 @@ final class RecoverySimulation {
       RecoveryInstaller installer = new RecoveryInstaller(cluster.getBackups(), recoveryId);
       for (int index = 0; index < disks.size(); index++) {
         SimulatedBroker broker = survivors.get(index);
-        installer.applyRecovery(disks.get(index).readMembership(), broker.createStorage());
+        installer.applyRecovery(
+            disks.get(index).readMembership(),
+            broker.createStorage(),
+            SimulatedDisk.AMPLE_FREE_BYTES);
         broker.getDisk().applyCrash(false);
         broker.startProcess();
       }

@@ -8,6 +8,7 @@ import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.replication.store.OfflineSweep;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.shard.KeyRange;
@@ -48,6 +49,18 @@ public final class ReplicaReplacement implements AutoCloseable {
     store = recovered.storage().store();
   }
 
+  /** Returns about the bytes that {@link #deleteReplicas} would return to the volume. */
+  public long estimateFreedBytes(Set<Integer> keptShardIds) {
+    List<KeyRange> ranges = new ArrayList<>();
+    for (RecoveredShard shard : recovered.shards()) {
+      ShardCheckpoint checkpoint = shard.getCheckpoint();
+      if (checkpoint != null && !keptShardIds.contains(shard.getShardId())) {
+        ranges.add(Records.toKeyRange(checkpoint.getRange()));
+      }
+    }
+    return OfflineSweep.estimateFreedBytes(recovered.storage(), ranges);
+  }
+
   /**
    * Durably deletes all replicas but {@code keptShardIds}, together with writing a local record.
    */
@@ -80,6 +93,7 @@ public final class ReplicaReplacement implements AutoCloseable {
     deletedRanges.forEach(range -> StoredRanges.deleteRows(batch, range));
     store.write(batch);
     store.flush();
+    OfflineSweep.freeSegments(recovered.storage());
     deletedRanges.forEach(range -> StoredRanges.reclaimSpace(store, range));
   }
 
@@ -90,6 +104,8 @@ public final class ReplicaReplacement implements AutoCloseable {
    */
   public void addReplica(int shardId, KeyRange range, List<Integer> voterIds, RowSource rows)
       throws IOException {
+    // An interrupted attempt may have staged rows.
+    StoredRanges.reclaimSpace(store, range);
     ByteString markerKey = MetadataKind.PARTIAL_SNAPSHOT.createKey(shardId);
     CheckpointBatch marker = new CheckpointBatch();
     marker.put(markerKey, Records.toRouteRange(range).toByteString());

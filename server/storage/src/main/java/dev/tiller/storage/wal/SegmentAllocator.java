@@ -227,6 +227,13 @@ final class SegmentAllocator implements AutoCloseable {
     }
   }
 
+  /** Does the work of the background task on this thread. */
+  void updateSegmentsNow() throws IOException {
+    synchronized (ioLock) {
+      updateSegments();
+    }
+  }
+
   private void updateSegments() throws IOException {
     try {
       trimSegments();

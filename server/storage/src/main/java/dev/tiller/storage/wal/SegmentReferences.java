@@ -73,6 +73,14 @@ public final class SegmentReferences {
     return referenced.stream().mapToLong(Segment::sizeBytes).sum();
   }
 
+  /** Returns the size of the released segments that start at none of {@code startPositions}. */
+  public long sumArchivedBytesExcept(Set<Long> startPositions) {
+    return files.getManifest().archivedSegments().stream()
+        .filter(segment -> !startPositions.contains(segment.startPosition()))
+        .mapToLong(Segment::sizeBytes)
+        .sum();
+  }
+
   /** Keeps the segments that are referenced now until the result has been run, exactly once. */
   public synchronized Runnable pinSegments() {
     Set<Segment> pinned = Set.copyOf(referenced);

@@ -208,6 +208,15 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     }
   }
 
+  /** Frees and allocates the segments that are due, instead of in the background. It blocks. */
+  public void updateSegments() {
+    try {
+      allocator.updateSegmentsNow();
+    } catch (IOException e) {
+      throw new StorageException("cannot free or allocate a WAL segment", e);
+    }
+  }
+
   /** While space is scarce, the log returns its spare and released segments to the volume. */
   public void setSpaceScarce(boolean isScarce) {
     if (!stopped) {

@@ -153,13 +153,20 @@ class RecoverInPlaceTest extends RecoveryScenario {
     RecoveryInstaller installer =
         new RecoveryInstaller(new DirectoryLocation(location), recoveryId);
     SavedMembership saved = installer.checkDirectory(broker.getDataDirectory()).orElseThrow();
+    try (OfflineStorage storage = new OfflineStorage(broker.getDataDirectory())) {
+      assertThatThrownBy(
+              () -> installer.applyRecovery(saved, storage.createHostStorage(), -(1L << 40)))
+          .hasMessageContaining("Nothing was deleted");
+    }
+    assertThat(installer.checkDirectory(broker.getDataDirectory())).contains(saved);
     Path files = location.resolve(recoveryId);
     Path hiddenFiles = Files.move(files, directory.resolve("hidden"));
     Files.copy(
         hiddenFiles.resolve("shard-0-0.rows"),
         Files.createDirectory(files).resolve("shard-0-0.rows"));
     try (OfflineStorage storage = new OfflineStorage(broker.getDataDirectory())) {
-      assertThatThrownBy(() -> installer.applyRecovery(saved, storage.createHostStorage()))
+      assertThatThrownBy(
+              () -> installer.applyRecovery(saved, storage.createHostStorage(), 1L << 40))
           .hasMessageContaining("is missing");
     }
     Directories.deleteRecursively(files);
