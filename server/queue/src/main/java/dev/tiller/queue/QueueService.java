@@ -158,6 +158,11 @@ public final class QueueService implements ShardService {
   }
 
   @Override
+  public List<Long> divideRowsOf(long routeKey) {
+    return shard == null ? List.of() : shard.getTailTrimmer().dividePartition(routeKey);
+  }
+
+  @Override
   public List<Long> alignSplitKeys(List<Long> splitKeys) {
     return shard == null ? splitKeys : shard.getTailTrimmer().alignSplitKeys(splitKeys);
   }

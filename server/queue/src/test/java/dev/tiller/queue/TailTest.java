@@ -134,6 +134,19 @@ class TailTest {
   }
 
   @Test
+  void onlyPartitionIsDividedInItsMiddle() {
+    TestCluster defaults = new TestCluster();
+    defaults.sendToKeys(DISPATCH, "early", 300, 0);
+    defaults.loop.advanceMs(TestCluster.TIMING.tickMs());
+    defaults.sendToKeys(DISPATCH, "late", 100, 0);
+    long startKey = RouteKeys.getQueueStart(DISPATCH);
+
+    assertThat(defaults.getShard(DISPATCH).service.divideRowsOf(startKey))
+        .containsExactly(SPLIT_KEY);
+    assertThat(defaults.getShard(DISPATCH).service.divideRowsOf(startKey + 1)).isEmpty();
+  }
+
+  @Test
   void backlogOfFewKeysLeavesItsTailAndIsDeliveredInLongRuns() {
     TestCluster defaults = new TestCluster();
     for (int round = 0; round < 20; round++) {

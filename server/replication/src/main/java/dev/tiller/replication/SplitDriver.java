@@ -69,10 +69,20 @@ final class SplitDriver {
       alignKeys(attempt, service.chooseSplitKeys(point.partCount()));
     } else {
       loop.host.storage.submitRead(
-          () -> StoredRanges.findMedianKey(loop.host.storage.getStore(), range),
+          () -> StoredRanges.findMedian(loop.host.storage.getStore(), range),
           loop.eventLoop,
-          splitKey -> alignKeys(attempt, splitKey.stream().boxed().toList()));
+          median -> onMedianFound(attempt, median));
     }
+  }
+
+  private void onMedianFound(Attempt attempt, StoredRanges.Median median) {
+    if (median.isDivider()) {
+      alignKeys(attempt, List.of(median.routeKey()));
+      return;
+    }
+    LeaderRowStore session = sessionSupplier.get();
+    ShardService service = session == null ? null : session.acquireService();
+    onKeysChosen(attempt, service == null ? List.of() : service.divideRowsOf(median.routeKey()));
   }
 
   private void alignKeys(Attempt attempt, List<Long> splitKeys) {

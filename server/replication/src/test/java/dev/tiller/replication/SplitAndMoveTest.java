@@ -161,6 +161,17 @@ class SplitAndMoveTest {
   }
 
   @Test
+  void serviceChoosesTheKeyIfOneRouteKeyHasTheBytes() {
+    cluster.startIncrement(4);
+    cluster.awaitCheckpoints();
+    cluster.awaitService(SHARD_ID).splitKeysByRowKey = Map.of(4L, List.of(10L));
+
+    assertThat(cluster.await(startSplit(new SplitPoint.BySize()))).isEqualTo(SplitResult.APPLIED);
+
+    assertThat(cluster.awaitService(CHILD_ID).context.range().start()).isEqualTo(10);
+  }
+
+  @Test
   void splitBySizeHalvesTheBytes() {
     cluster.assertStoresConverge();
 

@@ -65,6 +65,14 @@ public interface ShardService {
     return splitKeys;
   }
 
+  /**
+   * Returns a split key that divides the rows under {@code routeKey}, if they are stored there on
+   * behalf of many route keys, and otherwise none.
+   */
+  default List<Long> divideRowsOf(long routeKey) {
+    return List.of();
+  }
+
   /** Returns about how many bytes {@link #prepareSplit} would now write for each split key. */
   default long estimateBytesPerChild() {
     return 0;

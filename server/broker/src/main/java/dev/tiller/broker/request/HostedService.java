@@ -86,6 +86,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public List<Long> divideRowsOf(long routeKey) {
+    return delegate.divideRowsOf(routeKey);
+  }
+
+  @Override
   public List<Long> alignSplitKeys(List<Long> splitKeys) {
     return delegate.alignSplitKeys(splitKeys);
   }

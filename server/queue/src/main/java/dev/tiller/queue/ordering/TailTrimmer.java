@@ -73,6 +73,16 @@ public final class TailTrimmer implements ShardComponent {
     return splitKeys.stream().map(this::alignSplitKey).distinct().sorted().toList();
   }
 
+  /** Returns the middle of the partition whose rows are stored under {@code routeKey}, if any. */
+  public List<Long> dividePartition(long routeKey) {
+    return keys.getQueues().listQueuesWithPartitions().stream()
+        .flatMap(queue -> queue.getTail().partitions.stream())
+        .map(partition -> partition.range)
+        .filter(range -> range.start() == routeKey && range.end() - routeKey > 1)
+        .map(range -> routeKey + (range.end() - routeKey) / 2)
+        .toList();
+  }
+
   /**
    * Starts to empty the partitions that {@code splitKeys} divide into message rows, and returns
    * whether few enough rows remain that requests can pause for them.

@@ -5,12 +5,19 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;
-import java.util.OptionalLong;
 
 /** Operations on the stored rows of a route key range, which occupy one key range per table. */
 public final class StoredRanges {
   /** A split by size must leave each half at least this fraction of the bytes. */
   private static final double MIN_HALF_FRACTION = 0.1;
+
+  /**
+   * The middle of a range's bytes.
+   *
+   * @param isDivider whether a split at {@code routeKey} divides them; otherwise the rows of that
+   *     one key have most of them
+   */
+  public record Median(long routeKey, boolean isDivider) {}
 
   private StoredRanges() {}
 
@@ -41,8 +48,8 @@ public final class StoredRanges {
     return sizeBytes;
   }
 
-  /** Returns a route key that divides the bytes about evenly, if there is one. It blocks. */
-  public static OptionalLong findMedianKey(CheckpointStore store, KeyRange range) {
+  /** Returns the route key that divides the bytes most evenly. It blocks. */
+  public static Median findMedian(CheckpointStore store, KeyRange range) {
     long totalBytes = estimateBytes(store, range);
     long lowKey = range.start();
     long lowBytes = 0;
@@ -61,8 +68,8 @@ public final class StoredRanges {
     }
     long upperBytes = totalBytes - highBytes;
     if (Math.max(lowBytes, upperBytes) <= MIN_HALF_FRACTION * totalBytes) {
-      return OptionalLong.empty();
+      return new Median(lowKey, false);
     }
-    return OptionalLong.of(lowBytes > upperBytes ? lowKey : highKey);
+    return new Median(lowBytes > upperBytes ? lowKey : highKey, true);
   }
 }

@@ -37,7 +37,7 @@ class StoredRangesTest {
       assertThat(StoredRanges.estimateBytes(store, LARGE_ROWS))
           .isCloseTo(LARGE_ROWS.end() * LARGE_VALUE_BYTES, withinPercentage(1));
       assertThat(StoredRanges.estimateBytes(store, SMALL_ROWS)).isLessThan(2L * LARGE_VALUE_BYTES);
-      assertThat(StoredRanges.findMedianKey(store, new KeyRange(0, SMALL_ROWS.end())).orElseThrow())
+      assertThat(StoredRanges.findMedian(store, new KeyRange(0, SMALL_ROWS.end())).routeKey())
           .isBetween(9L, 11L);
     }
   }
