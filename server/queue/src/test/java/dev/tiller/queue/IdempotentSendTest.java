@@ -22,6 +22,7 @@ import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.queue.idempotency.IdempotencyTables;
 import dev.tiller.testsupport.RecordingCall;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,6 +168,33 @@ class IdempotentSendTest {
 
     createdAtMs = cluster.loop.getWallClockMs();
     assertThat(sendMessage(createSend("key", "b")).hasFailure()).isFalse();
+  }
+
+  @Test
+  void horizonOfClocksThatWereAheadRefusesOnlyTheTrimmedTimes() {
+    OutgoingMessage.Builder before = createSend("key", "before");
+    sendMessage(before);
+    cluster.loop.shiftWallClock(YEAR_MS);
+    createdAtMs = cluster.loop.getWallClockMs();
+    OutgoingMessage.Builder ahead = createSend("key", "ahead");
+    sendMessage(ahead);
+    cluster.loop.advanceMs(2 * WINDOW_MS);
+    cluster.loop.shiftWallClock(-YEAR_MS);
+    cluster.failOver(DISPATCH);
+
+    List<OutgoingMessage.Builder> stored = new ArrayList<>(List.of(before, ahead));
+    for (int index = 0; index < 3; index++) {
+      createdAtMs = cluster.loop.getWallClockMs() - WINDOW_MS / 2;
+      OutgoingMessage.Builder after = createSend("key", "after" + index);
+      assertThat(sendMessage(after).hasFailure()).isFalse();
+      stored.add(after);
+      cluster.loop.advanceMs(2 * WINDOW_MS);
+    }
+
+    assertThat(countRecords()).isZero();
+    assertThat(stored)
+        .extracting(message -> sendMessage(message).getFailure().getCode())
+        .containsOnly(FailureCode.IDEMPOTENCY_KEY_EXPIRED);
   }
 
   @Test

@@ -222,14 +222,28 @@ public final class IdempotentSendHandler {
       long previousTimeMs = record == null ? 0 : record.getTimeMs();
       IdempotencyRecordRow.Builder row =
           liveRecord == null ? createRecord(isBatchEntry) : liveRecord.toBuilder();
+      row.setTimeMs(Math.max(previousTimeMs, computeTimeMs(idempotency, windowMs)));
+      setCreationLead(row, record, idempotency.getCreatedAtMs());
       entry.setRow(
           row.setStoredEntryBits(row.getStoredEntryBits() | entryBit)
               .setContentHash(contentHash)
-              .setTimeMs(Math.max(previousTimeMs, computeTimeMs(idempotency, windowMs)))
               .setStoredTickClockMs(metadata.getTickClockMs())
               .setExactWindowMs(idempotency.getExactWindowMs())
               .build());
       return storeMessage(index, describeMessage(requireNonNull(entry.row), idempotency));
+    }
+
+    private void setCreationLead(
+        IdempotencyRecordRow.Builder row,
+        @Nullable IdempotencyRecordRow previous,
+        long createdAtMs) {
+      if (runtime.catalog.hasFeatureLevel(FeatureLevel.V5)) {
+        long minTimeMs = createdAtMs != 0 ? createdAtMs : row.getTimeMs();
+        if (previous != null) {
+          minTimeMs = Math.min(minTimeMs, HorizonGaps.getMinCreationTimeMs(previous));
+        }
+        row.setCreationLeadMs(row.getTimeMs() - minTimeMs);
+      }
     }
 
     private IdempotencyRecordRow.Builder createRecord(boolean isBatch) {
@@ -269,14 +283,13 @@ public final class IdempotentSendHandler {
     }
 
     private @Nullable Failure checkCreationTime(long createdAtMs, long windowMs) {
-      long horizonMs = trimmer.getHorizonMs(queueId);
-      if (createdAtMs != 0 && createdAtMs < horizonMs) {
+      if (createdAtMs != 0 && trimmer.mayBeTrimmed(queueId, createdAtMs)) {
         runtime.metrics.expiredIdempotencyKeys.increment();
         return Failures.create(
             FailureCode.IDEMPOTENCY_KEY_EXPIRED,
             ("created_at_ms is %d but the records before %d are trimmed; this request stored"
                     + " nothing, but an earlier one may have")
-                .formatted(createdAtMs, horizonMs));
+                .formatted(createdAtMs, trimmer.getHorizonMs(queueId)));
       }
       long nowMs = runtime.loop.getWallClockMs();
       return createdAtMs - nowMs <= windowMs

@@ -17,6 +17,7 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,16 @@ public final class RecordTrimmer implements ShardComponent {
     return row == null ? 0 : row.getHorizonMs();
   }
 
+  /** Returns whether a send without a record must be refused, since it may have had one. */
+  boolean mayBeTrimmed(int queueId, long createdAtMs) {
+    IdempotencyQueueRow.Builder row = rowsByQueueId.get(queueId);
+    // While the horizon is in the past, it also refuses the repeats with other creation times.
+    return row != null
+        && createdAtMs < row.getHorizonMs()
+        && (row.getHorizonMs() <= runtime.loop.getWallClockMs()
+            || !HorizonGaps.isInGap(row, createdAtMs));
+  }
+
   /** Returns whether {@code record} has certainly existed for {@code durationMs}. */
   boolean isOlderThan(IdempotencyRecordRow record, long durationMs) {
     // The record may have been stored just before a tick.
@@ -186,20 +197,20 @@ public final class RecordTrimmer implements ShardComponent {
   private void trimRecords(List<Row> rows, long windowMs, IdempotencyQueueRow.Builder queueRow) {
     // The horizon stays a window behind the wall clock, or it would refuse first attempts.
     long maxHorizonMs = runtime.loop.getWallClockMs() - windowMs;
-    int trimmedCount = 0;
+    List<IdempotencyRecordRow> trimmedRecords = new ArrayList<>();
     for (Row row : rows) {
       IdempotencyRecordRow record = RowCodec.parseRow(IdempotencyRecordRow.parser(), row.value());
       if (record.getTimeMs() < maxHorizonMs
           && isOlderThan(record, Math.max(windowMs, record.getExactWindowMs()))
           && !replacedKeys.contains(row.key())) {
         runtime.store.delete(row.key());
-        queueRow.setHorizonMs(Math.max(queueRow.getHorizonMs(), record.getTimeMs() + 1));
-        trimmedCount++;
+        trimmedRecords.add(record);
       } else {
         queueRow.setHasRecords(true);
       }
     }
-    runtime.metrics.trimmedIdempotencyRecords.increment(trimmedCount);
+    HorizonGaps.addTrimmedRecords(queueRow, trimmedRecords);
+    runtime.metrics.trimmedIdempotencyRecords.increment(trimmedRecords.size());
   }
 
   private void advanceSweep(int queueId, IdempotencyQueueRow.Builder row, @Nullable RowKey next) {
