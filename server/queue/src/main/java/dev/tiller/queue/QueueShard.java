@@ -129,7 +129,9 @@ final class QueueShard implements KeyListener {
     absorber = new ShardAbsorber(runtime, metadata, sources);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
     QuotaTracker quotas = new QuotaTracker(runtime, keys.getQueues());
-    growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds, quotas);
+    growth =
+        new GrowthLimiter(
+            runtime.store, runtime.range, outbox, holds, quotas, editor.getTimerRows());
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
     SendAdmission admission = new SendAdmission(runtime, keys.getQueues(), outbox, quotas);

@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /**
  * Sums the shards' last reports of their use of each quota, in memory. Owned by the shard's loop.
@@ -35,7 +35,8 @@ final class QuotaTotals {
 
   private final Map<Integer, Set<String>> prefixesByShard = new HashMap<>();
 
-  private final Set<String> fullPrefixes = new TreeSet<>();
+  /** By prefix: the bytes of all shards at its last report. */
+  private final Map<String, Long> usedBytesByPrefix = new TreeMap<>();
 
   QuotaTotals(EventLoop loop) {
     this.loop = loop;
@@ -60,19 +61,21 @@ final class QuotaTotals {
       if (quota != null) {
         QuotaUsage sum = sumUsage(prefix);
         others.addUsages(sum);
-        if (quota.getMaxBytes() != 0
-            && sum.getUsedBytes() + usage.getUsedBytes() >= quota.getMaxBytes()) {
-          fullPrefixes.add(prefix);
-        } else {
-          fullPrefixes.remove(prefix);
-        }
+        usedBytesByPrefix.put(prefix, sum.getUsedBytes() + usage.getUsedBytes());
         prefixes.add(prefix);
         reports
             .computeIfAbsent(prefix, unused -> new HashMap<>())
             .put(shardId, new Report(nowMs, usage));
       }
     }
-    return others.addAllFullPrefixes(fullPrefixes).build();
+    usedBytesByPrefix.forEach(
+        (prefix, usedBytes) -> {
+          Quota quota = quotas.byPrefix().get(prefix);
+          if (quota != null && quota.getMaxBytes() != 0 && usedBytes >= quota.getMaxBytes()) {
+            others.addFullPrefixes(prefix);
+          }
+        });
+    return others.build();
   }
 
   QuotaUsage sumUsage(String prefix) {
@@ -94,6 +97,6 @@ final class QuotaTotals {
 
   void removeQuota(String prefix) {
     reports.remove(prefix);
-    fullPrefixes.remove(prefix);
+    usedBytesByPrefix.remove(prefix);
   }
 }

@@ -11,9 +11,11 @@ import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.quota.QuotaTracker;
+import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
@@ -22,6 +24,7 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,7 @@ public final class GrowthLimiter {
   private final HoldTracker holds;
   private final HeldGrowth heldGrowth;
   private final QuotaTracker quotas;
+  private final TimerRows timerRows;
   private final Int2LongMap growthBytesByQueue = new Int2LongOpenHashMap(0);
 
   /** Counts each queue up to its allowance, so that one large commit blocks only its queues. */
@@ -79,8 +83,14 @@ public final class GrowthLimiter {
 
   /** Creates a limiter for which no queue has grown. */
   public GrowthLimiter(
-      RowStore store, KeyRange range, Outbox outbox, HoldTracker holds, QuotaTracker quotas) {
+      RowStore store,
+      KeyRange range,
+      Outbox outbox,
+      HoldTracker holds,
+      QuotaTracker quotas,
+      TimerRows timerRows) {
     this.quotas = quotas;
+    this.timerRows = timerRows;
     this.store = store;
     this.range = range;
     this.outbox = outbox;
@@ -135,9 +145,14 @@ public final class GrowthLimiter {
    * Returns the refusal if {@code commit} would add bytes under a quota that has reached its limit,
    * or null. A topic's copies are never refused for their own queues' quotas.
    *
-   * @param commit with its outputs for topics, not their copies
+   * @param commit with its outputs for topics, not their copies. Its timers must be pinned.
+   * @param copiesByIndex what each output becomes, or null if none is for a topic
    */
-  public @Nullable Failure checkQuotas(KeyEntry entry, Lease lease, CommitView commit) {
+  public @Nullable Failure checkQuotas(
+      KeyEntry entry,
+      Lease lease,
+      CommitView commit,
+      @Nullable IntFunction<List<MessageView>> copiesByIndex) {
     if (!quotas.hasQuotas()) {
       return null;
     }
@@ -151,18 +166,45 @@ public final class GrowthLimiter {
       ownGrowthBytes -=
           commit.state() == null ? 0 : measureRow(entry.key.length, entry.queue.getMaxStateBytes());
     }
-    for (MessageView output : commit.outputs()) {
+    for (int index = 0; index < commit.outputs().size(); index++) {
+      MessageView output = commit.outputs().get(index);
       int queueId = RouteKeys.getQueueId(output.routeKey());
-      if (ownPrefix == null || !ownPrefix.equals(quotas.findPrefix(queueId))) {
+      String prefix = quotas.findPrefix(queueId);
+      if (prefix == null
+          || (copiesByIndex != null && !hasPrefix(copiesByIndex.apply(index), prefix))) {
+        continue;
+      }
+      if (!prefix.equals(ownPrefix)) {
         Failure failure = quotas.checkGrowth(queueId);
         if (failure != null) {
           return failure;
         }
-      } else if (!output.options().getCancelsTimer()) {
-        ownGrowthBytes += measureMessage(output.key().getLength(), output.content());
+      } else {
+        ownGrowthBytes += computeOutputBytes(entry, output);
       }
     }
     return ownGrowthBytes > 0 ? quotas.checkGrowth(entry.queue.queueId) : null;
+  }
+
+  private boolean hasPrefix(List<MessageView> messages, String prefix) {
+    return messages.stream()
+        .anyMatch(
+            message -> prefix.equals(quotas.findPrefix(RouteKeys.getQueueId(message.routeKey()))));
+  }
+
+  /** A timer that is already due frees nothing until it is discarded. */
+  private long computeOutputBytes(KeyEntry entry, MessageView output) {
+    long growthBytes =
+        output.options().getCancelsTimer()
+            ? 0
+            : measureMessage(output.key().getLength(), output.content());
+    TimerRow replaced =
+        output.isTimer()
+            ? timerRows.getPinnedRow(TimerRows.createKey(entry, output.options().getTimerName()))
+            : null;
+    return replaced != null && replaced.hasDueMs()
+        ? growthBytes - measureMessage(entry.key.length, replaced.getContentBytes())
+        : growthBytes;
   }
 
   /**

@@ -180,8 +180,8 @@ public final class CommitHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
-    failure = growth.checkQuotas(entry, lease, commit);
-    lease.refusedByQuota = failure != null;
+    failure =
+        growth.checkQuotas(entry, lease, commit, expansion == null ? null : expansion::listOutputs);
     if (failure != null) {
       leases.recordRefusedCommit(entry);
       runtime.failAfterCommit(call, failure);

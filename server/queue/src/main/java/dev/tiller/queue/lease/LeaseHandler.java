@@ -136,7 +136,9 @@ public final class LeaseHandler {
       leases.revokeLease(entry);
     } else if (nack.getAction() == Nack.Action.DEFER) {
       leases.deferMessage(entry, Integer.toUnsignedLong(nack.getDelayMs()));
-    } else if (nack.getAction() == Nack.Action.RETRY && lease.refusedByQuota) {
+    } else if (nack.getAction() == Nack.Action.RETRY
+        && lease.isCommitRefused()
+        && runtime.catalog.hasFeatureLevel(FeatureLevel.V4)) {
       // Workers nack a refused commit, and another team's full quota must not park their keys.
       leases.deferMessage(
           entry, nack.hasDelayMs() ? Integer.toUnsignedLong(nack.getDelayMs()) : QUOTA_DEFERRAL_MS);

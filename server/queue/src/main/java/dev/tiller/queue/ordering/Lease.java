@@ -35,9 +35,6 @@ public final class Lease {
   /** The stored size of the key's state. 0 if {@link #messageBytes} is null. */
   public int stateBytes;
 
-  /** A quota has refused the last commit. It is not stored. */
-  public boolean refusedByQuota;
-
   /** A commit is prepared and undecided, so nothing may end the lease. */
   public boolean prepared;
 

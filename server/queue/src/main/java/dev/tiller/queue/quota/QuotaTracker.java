@@ -46,7 +46,9 @@ public final class QuotaTracker implements ShardComponent {
   private Quotas quotas = Quotas.NONE;
   private long nextReportMs = Long.MIN_VALUE;
   private boolean reporting;
-  private List<String> fullPrefixes = List.of();
+
+  /** For each quota that was full at the last report: its {@code max_bytes} at that time. */
+  private final Map<String, Long> minUsedBytesByPrefix = new TreeMap<>();
 
   /** The running searches for queues. A report before their end would lack bytes. */
   private int searchCount;
@@ -159,10 +161,8 @@ public final class QuotaTracker implements ShardComponent {
     QuotaAccount account = accounts.get(quota.getPrefix());
     if (account == null) {
       account = new QuotaAccount(quota, runtime.loop.getMonotonicMs());
-      if (fullPrefixes.contains(quota.getPrefix())) {
-        account.recordOthers(
-            QuotaUsage.newBuilder().setUsedBytes(quota.getMaxBytes()).build(), false);
-      }
+      long minUsedBytes = minUsedBytesByPrefix.getOrDefault(quota.getPrefix(), 0L);
+      account.recordOthers(QuotaUsage.newBuilder().setUsedBytes(minUsedBytes).build(), false);
       accounts.put(quota.getPrefix(), account);
       runtime.scheduleTask(0, this::sendReport);
     }
@@ -268,6 +268,7 @@ public final class QuotaTracker implements ShardComponent {
     }
     reporting = true;
     long nowMs = runtime.loop.getMonotonicMs();
+    Quotas reportedQuotas = quotas;
     UsageReport.Builder report = UsageReport.newBuilder().setShardId(runtime.shardId);
     accounts.values().forEach(account -> report.addUsages(account.createReport(nowMs)));
     runtime.router.sendToKey(
@@ -283,7 +284,7 @@ public final class QuotaTracker implements ShardComponent {
           }
           nextReportMs = nowMs + IDLE_REPORT_INTERVAL_MS;
           UsageReport others = response.getController().getUsageReport();
-          fullPrefixes = others.getFullPrefixesList();
+          recordFullQuotas(others.getFullPrefixesList(), reportedQuotas);
           for (QuotaUsage usage : others.getUsagesList()) {
             QuotaAccount account = accounts.get(usage.getPrefix());
             if (account != null) {
@@ -291,6 +292,18 @@ public final class QuotaTracker implements ShardComponent {
             }
           }
         });
+  }
+
+  /** The controller may have compared the usage with any limit since {@code reportedQuotas}. */
+  private void recordFullQuotas(List<String> fullPrefixes, Quotas reportedQuotas) {
+    minUsedBytesByPrefix.clear();
+    for (String prefix : fullPrefixes) {
+      Quota earlier = reportedQuotas.byPrefix().get(prefix);
+      Quota current = runtime.catalog.getQuotas().byPrefix().get(prefix);
+      if (earlier != null && current != null) {
+        minUsedBytesByPrefix.put(prefix, Math.min(earlier.getMaxBytes(), current.getMaxBytes()));
+      }
+    }
   }
 
   private @Nullable Failure countRefusal(@Nullable Failure failure) {

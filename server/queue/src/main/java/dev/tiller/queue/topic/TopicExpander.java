@@ -239,6 +239,11 @@ public final class TopicExpander {
       return listResults(0, originals.size());
     }
 
+    /** Does {@link #listOutputs()} for the one output at {@code index}. */
+    public List<MessageView> listOutputs(int index) {
+      return listResults(index, index + 1);
+    }
+
     /** Counts the copies of a commit that has been written. */
     public void recordOutputs() {
       recordCopies(0, originals.size());

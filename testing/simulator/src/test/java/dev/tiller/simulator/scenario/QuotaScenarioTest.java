@@ -117,6 +117,62 @@ class QuotaScenarioTest {
   }
 
   @ScenarioTest
+  void refusedCommitUsesNoAttemptAfterAFailover(Pipeline pipeline) {
+    pipeline.awaitResult(
+        pipeline
+            .getAdmin()
+            .updateQueue(INPUT, QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMinutes(1))));
+    setQuota(pipeline, INPUT, BYTE_LIMIT);
+    pipeline.runForMs(MEASUREMENT_MS);
+    fillQueue(pipeline, INPUT);
+    String lease = receiveMessage(pipeline).lease();
+    StateChange state = StateChange.set(new byte[2 * BODY_BYTES]);
+    assertThat(pipeline.awaitErrorCode(getRequests(pipeline).commit(lease, state, List.of())))
+        .isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+
+    pipeline.replaceLeader(INPUT);
+    pipeline.awaitResult(getRequests(pipeline).nack(lease, null, "refused"));
+
+    assertThat(receiveMessage(pipeline).attempt()).isEqualTo(1);
+  }
+
+  @ScenarioTest
+  void fullQuotaAdmitsACommitThatReplacesATimerOrPublishesElsewhere(Pipeline pipeline) {
+    pipeline.awaitResult(pipeline.getAdmin().getTopicAdmin().putTopic(INPUT + "-events"));
+    pipeline.awaitResult(
+        pipeline.getAdmin().getTopicAdmin().putSubscription(INPUT + "-events", OUTPUT, Map.of()));
+    pipeline.saveMessages(KEY, "abcde");
+    List<TimerChange> timer = List.of(TimerChange.set("t", Duration.ofDays(1), new byte[30_000]));
+    assertThat(commitNext(pipeline, StateChange.KEEP, List.of(), timer)).isNull();
+    setQuota(pipeline, INPUT, new QuotaLimits(1L, null, null));
+    pipeline.runForMs(MEASUREMENT_MS);
+
+    assertThat(commitNext(pipeline, StateChange.KEEP, List.of(), timer)).isNull();
+    StateChange state = StateChange.set(new byte[BODY_BYTES]);
+    assertThat(commitNext(pipeline, state, List.of(), List.of(TimerChange.cancel("t")))).isNull();
+    List<Message> event = List.of(Message.toTopic(INPUT + "-events", KEY, new byte[BODY_BYTES]));
+    assertThat(commitNext(pipeline, StateChange.KEEP, event, List.of())).isNull();
+
+    pipeline.awaitResult(
+        pipeline.getAdmin().getTopicAdmin().putSubscription(INPUT + "-events", INPUT, Map.of()));
+    assertThat(commitNext(pipeline, StateChange.KEEP, event, List.of()))
+        .isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+  }
+
+  @ScenarioTest
+  void raisedQuotaAdmitsASendInAShardThatHasNotUsedIt(Pipeline pipeline) {
+    pipeline.awaitResult(pipeline.getAdmin().createQueue("team.a", QueueOptions.DEFAULT));
+    pipeline.awaitResult(pipeline.getAdmin().createQueue("team.b", QueueOptions.DEFAULT));
+    setQuota(pipeline, "team.", BYTE_LIMIT);
+    fillQueue(pipeline, "team.a");
+    pipeline.runForMs(3 * MEASUREMENT_MS);
+
+    setQuota(pipeline, "team.", new QuotaLimits(1L << 30, null, null));
+
+    assertThat(sendMessage(pipeline, "team.b", KEY)).isNull();
+  }
+
+  @ScenarioTest
   void shardsShareTheSendRate(Pipeline pipeline) {
     pipeline.awaitResult(pipeline.getAdmin().createQueue("team.a", QueueOptions.DEFAULT));
     pipeline.awaitResult(pipeline.getAdmin().createQueue("team.b", QueueOptions.DEFAULT));
@@ -187,6 +243,12 @@ class QuotaScenarioTest {
               onSaved.run();
               repeatSend(producer, queue, onSaved);
             });
+  }
+
+  private static @Nullable ErrorCode commitNext(
+      Pipeline pipeline, StateChange state, List<Message> outputs, List<TimerChange> timers) {
+    return pipeline.awaitErrorCode(
+        getRequests(pipeline).commit(receiveMessage(pipeline).lease(), 1, state, outputs, timers));
   }
 
   private static LowLevelClient getRequests(Pipeline pipeline) {
