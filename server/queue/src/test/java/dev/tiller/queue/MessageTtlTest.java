@@ -169,11 +169,16 @@ class MessageTtlTest {
     assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).isEmpty();
   }
 
-  @Test
-  void emptyQueueWithATtlWritesNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyQueueWithATtlWritesNothing(boolean splits) {
     setQueueTtlMs(60_000);
     cluster.sendMessages(DISPATCH, "k", "m");
     cluster.subscribeWorker(DISPATCH, 1).drainMessages();
+    if (splits) {
+      cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 31));
+      sendMessages(createExpiring("k", "expires", 1));
+    }
     cluster.loop.advanceMs(5000);
     InMemoryRowStore store = cluster.getShard(DISPATCH).store;
     long committedBatch = store.getCommittedBatch();

@@ -104,6 +104,7 @@ public final class Simulation {
       }
       inspector.awaitEqualReplicas();
       workload.checkRevocation();
+      workload.checkIdleExpiry();
       inspector.awaitReleasedBuffers();
       workload.verifyBackups();
     } catch (AssertionError failure) {

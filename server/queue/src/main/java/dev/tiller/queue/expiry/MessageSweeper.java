@@ -132,7 +132,12 @@ public final class MessageSweeper implements ShardComponent {
   /** A sweep loads each queue with a TTL that has messages. */
   private boolean mayHaveMessages(int queueId) {
     QueueState queue = keys.getQueues().findLoadedQueue(queueId);
-    return queue != null && queue.mayHaveDueMessages();
+    if (queue == null) {
+      return false;
+    }
+    // Otherwise an empty part of a split queue would log its clock for ever.
+    keys.getQueues().recountIfEstimated(queue);
+    return queue.mayHaveDueMessages();
   }
 
   private void loadQueues(List<Row> queueRows, Runnable continuation) {

@@ -29,7 +29,7 @@ final class MessageTtlActor implements DrainedActor {
   private static final int DEFERRAL_MS = 4000;
 
   /** Each forward jump of a monotonic clock advances a shard's clocks by up to two ticks. */
-  private static final int CLOCK_TOLERANCE_MS = 2500;
+  static final int CLOCK_TOLERANCE_MS = 2500;
 
   private static final class Send {
     final long startMs;

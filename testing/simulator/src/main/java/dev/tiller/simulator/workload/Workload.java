@@ -86,6 +86,7 @@ public final class Workload {
 
     startSometimes(() -> new QuotaActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new MessageTtlActor(cluster, traffic, createOperatorClient()));
+    startSometimes(() -> new QueueTtlActor(cluster, traffic, createOperatorClient()));
     startSometimes(() -> new DeliveryRateActor(traffic, createOperatorClient()));
     if (scheduler.drawChance(0.25)) {
       backupActor = new BackupActor(cluster, traffic, createOperatorClient());
@@ -173,6 +174,13 @@ public final class Workload {
   /** Checks that every broker of the healthy cluster refuses the revoked token. */
   public void checkRevocation() {
     revocation.checkHealthyCluster();
+  }
+
+  /** Sometimes checks a TTL in the healthy and drained cluster. */
+  public void checkIdleExpiry() {
+    if (scheduler.drawChance(0.1)) {
+      IdleExpiryCheck.checkExpiry(cluster);
+    }
   }
 
   private void startSometimes(Supplier<DrainedActor> factory) {
