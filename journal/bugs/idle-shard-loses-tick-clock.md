@@ -23,3 +23,4 @@ an outage if the sender's clock is behind the broker's, or the broker's behind t
 **Cost.** Two empty log entries a second for an otherwise idle shard with waiting messages that have a TTL.
 
 **Tests.** `MessageTtlTest.idleTimeOfEarlierLeadersCountsTowardsTheTtl` and `emptyQueueWithATtlWritesNothing`; `IdempotentSendTest.exactWindowEndsDuringAnOutageButNotByOneFastClock`.
+No simulated shard had been idle. One seed in ten now ends with `IdleExpiryCheck`, which catches the planted `idle-shard-logs-no-clock` at seed 117.

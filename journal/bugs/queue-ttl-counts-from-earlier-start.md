@@ -22,3 +22,4 @@ queue has not confirmed the previous change. While a broker of 0.4 leads the sha
 
 **Tests.** `MessageTtlTest.queueTtlOfAMessageWithItsOwnTtlStartsWhenItIsSet`, `queueTtlThatIsSetAgainStartsAgain` and `newLeaderConfirmsTheRemovalOfATtlOnlyWithItsEffect`;
 `ControllerIndependenceTest.messageTtlCanBeSetAgainOnlyOnceItsShardsHaveConfirmedItsRemoval`.
+The simulator had never changed a queue's TTL. `QueueTtlActor` now does, and catches the planted `queue-ttl-keeps-start` at seed 5 and `queue-ttl-counts-from-arrival` at seed 14.
