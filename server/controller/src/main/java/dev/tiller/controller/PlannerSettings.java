@@ -66,10 +66,11 @@ public record PlannerSettings(
         int maxPeerCount,
     @Setting(
             name = "merge-delay-ms",
-            defaultValue = "30 s",
+            defaultValue = "60 s",
             min = "100 ms",
             isPublic = true,
-            description = "How long a shard is empty before it merges.")
+            description =
+                "How long a shard is empty before it merges, and so answers repeated commits.")
         int mergeDelayMs) {
   /** The production settings. */
   public static final PlannerSettings DEFAULT =

@@ -9,6 +9,8 @@ import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller's side of merges. The simulator tests them with real shards. */
 class ShardMergeTest {
@@ -61,6 +63,20 @@ class ShardMergeTest {
     assertThat(brokers.get(1).lastEarlierShardId)
         .isGreaterThanOrEqualTo(cluster.shards.size() - 1)
         .isLessThan(Integer.MAX_VALUE);
+  }
+
+  /** A client repeats a commit for a minute, and a merge ends the answers of a deleted queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000, 20_000})
+  void noShardRetiresWithinAMinuteOfItsQueuesDeletion(int startDelayMs) {
+    cluster.loop.advanceMs(startDelayMs);
+    createAndDeleteWideQueues(1);
+
+    cluster.loop.advanceMs(59_999);
+    assertThat(cluster.shards.values()).noneMatch(shard -> shard.isRetired);
+
+    cluster.loop.advanceMs(35_000);
+    assertThat(listShardIds()).isEqualTo(initialShardIds);
   }
 
   @Test

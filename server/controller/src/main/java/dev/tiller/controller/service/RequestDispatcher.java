@@ -76,12 +76,11 @@ final class RequestDispatcher {
         new ShardMerger(
             store,
             shards,
-            new MergeCandidates(
-                metadata, shards, operations::isBusy, settings.planner().shardsPerBroker()),
+            new MergeCandidates(metadata, shards, operations::isBusy, settings.planner()),
             retirements,
             () -> outdatedClients.pollClients() || cuts.isRunning(),
             loop);
-    merger.schedulePolls(settings.planner().mergeDelayMs());
+    merger.schedulePolls();
     queues = new QueueCatalog(store, barrier, guard, merger::isReserved, loop, settings);
     topics = new TopicCatalog(store, queues, barrier, guard, loop);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);

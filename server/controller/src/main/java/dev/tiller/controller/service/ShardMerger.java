@@ -56,11 +56,11 @@ final class ShardMerger {
   }
 
   /** Looks for shards to merge at every interval. */
-  void schedulePolls(int intervalMs) {
+  void schedulePolls() {
     loop.schedule(
-        intervalMs,
+        candidates.getPollIntervalMs(),
         () -> {
-          schedulePolls(intervalMs);
+          schedulePolls();
           pollCandidates();
         });
   }

@@ -34,12 +34,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a retired shard leaves behind. Its range has a producer name and the ID of a later queue.
@@ -69,6 +71,8 @@ class MergeScenarioTest {
           .filter(name -> RouteKeys.ofProducerName(name) >= RETIRED_KEY)
           .findFirst()
           .orElseThrow();
+
+  private int queueCount = 3;
 
   @BeforeEach
   void splitQueue() {
@@ -192,6 +196,29 @@ class MergeScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Every merge raises one bound on the fencing tokens of all absorbed route keys",
+      withExceptions = CompletionException.class)
+  void commitKeepsItsAnswerAfterTheMergeOfAnotherQueuesShard() {
+    deleteAndAwaitMerge();
+    String queue = createQueueInRetiredRange();
+    sendAndDeleteName(queue, 1);
+    Delivery delivery = receive(queue).get(0);
+    cluster.awaitResult(client.commit(delivery.lease(), StateChange.KEEP, List.of()));
+    QueueInfo other = createQueueAbove(cluster.awaitResult(admin.getQueue(queue)).id());
+    long otherKey = RouteKeys.getQueueStart(other.id());
+    cluster.awaitResult(admin.splitShard(findShard(otherKey).shardId(), otherKey));
+    scheduler.runForMs(3000);
+    cluster.awaitResult(admin.deleteQueue(other.name()));
+    scheduler.runForMs(MERGE_MS);
+    assertThat(findShard(otherKey).startKey()).isLessThan(otherKey);
+
+    cluster.awaitResult(admin.deleteQueue(queue));
+
+    cluster.awaitResult(client.commit(delivery.lease(), StateChange.KEEP, List.of()));
+  }
+
+  @Test
   void openProducerDelaysTheMergeByAMinuteAndContinues() {
     // A new client knows of the split, so its session is on the part.
     Producer producer =
@@ -259,11 +286,15 @@ class MergeScenarioTest {
   }
 
   private String createQueueInRetiredRange() {
-    for (int number = 4; ; number++) {
+    return createQueueAbove(RouteKeys.getQueueId(RETIRED_KEY)).name();
+  }
+
+  private QueueInfo createQueueAbove(int queueId) {
+    while (true) {
       QueueInfo queue =
-          cluster.awaitResult(admin.createQueue("queue" + number, QueueOptions.DEFAULT));
-      if (RouteKeys.getQueueStart(queue.id()) > RETIRED_KEY) {
-        return queue.name();
+          cluster.awaitResult(admin.createQueue("queue" + ++queueCount, QueueOptions.DEFAULT));
+      if (queue.id() > queueId) {
+        return queue;
       }
     }
   }
@@ -299,8 +330,12 @@ class MergeScenarioTest {
   }
 
   private ClusterStatus.Shard findShard() {
+    return findShard(RETIRED_KEY);
+  }
+
+  private ClusterStatus.Shard findShard(long key) {
     return cluster.awaitSuccess(() -> admin.getClusterStatus(true)).shards().stream()
-        .filter(shard -> shard.startKey() <= RETIRED_KEY && RETIRED_KEY < shard.endKey())
+        .filter(shard -> shard.startKey() <= key && key < shard.endKey())
         .findFirst()
         .orElseThrow();
   }
