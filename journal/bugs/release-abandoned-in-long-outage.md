@@ -8,7 +8,7 @@
 still in an outage. Java's next subscription revokes such a lease, but HTTP has no subscription.
 
 **Fix.** A release is retried until it has a final answer, a renewal shows that the lease has ended, or the worker's close times out.
-A nack keeps its timeout, because an expiry counts the attempt too.
+A nack kept its timeout, because an expiry counts the attempt too. That was [wrong for a deferral](deferral-abandoned-in-long-outage.md).
 
 **Failed attempt.** With no other limit, `ConformanceTest.leaseThatCanBeNeitherCommittedNorReturnedIsLeftToExpire` failed: behind a proxy
 that passed only renewals, the key stayed leased. So a release is also abandoned after two timeouts during which a renewal succeeded.

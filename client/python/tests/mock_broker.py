@@ -19,6 +19,7 @@ class Request(NamedTuple):
     path: str
     body: JsonObject
     byte_count: int
+    client_port: int
 
 
 class MockBroker(ThreadingHTTPServer):
@@ -77,7 +78,8 @@ class RequestHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         action = self.path.partition("?")[0].rpartition("/")[2]
-        request = Request(action, self.path, json.loads(content or "{}"), len(content))
+        body = json.loads(content or "{}")
+        request = Request(action, self.path, body, len(content), self.client_address[1])
         self.server.requests.append(request)
         reply = self.server.routes.get(action, self.server.create_reply)(request)
         if "proxy_status" in reply:

@@ -33,7 +33,7 @@ const TARGET_DURATION_MS = 20;
 const TARGET_OUTPUT_BYTES = 512 << 10;
 const TARGET_OUTPUT_COUNT = 250;
 const MAX_COST = 4;
-/** A release that times out this often while renewals succeed is abandoned, so the lease expires. */
+/** A return that times out this often while renewals succeed is abandoned, so the lease expires. */
 const MAX_RENEWED_RELEASE_TIMEOUTS = 2;
 
 /** What all runs of a worker share. */
@@ -140,18 +140,25 @@ export class Run {
   /** Ends the lease if exactly the messages below `index` are committed. */
   private async returnRemainingMessages(index: number): Promise<void> {
     if (this.nack && index === this.handled.length) {
-      await this.returnMessage(index, "nack", this.nack);
+      await this.returnDespiteOutage(index, "nack", this.nack);
     } else if (index < this.deliveries.length) {
-      await this.releaseMessage(index);
+      await this.returnDespiteOutage(index, "release", {});
     }
   }
 
-  /** Retries beyond the timeout: a lease outlasts an outage, and its expiry is an attempt. */
-  private async releaseMessage(index: number): Promise<TillerError | null> {
+  /**
+   * Retries beyond the timeout, since a lease outlasts an outage. Its expiry would count an attempt,
+   * and lose a nack's action and delay.
+   */
+  private async returnDespiteOutage(
+    index: number,
+    action: string,
+    body: Nack,
+  ): Promise<TillerError | null> {
     let renewedTimeoutCount = 0;
     for (;;) {
       const expiryTime = this.lease.minExpiryTime;
-      const error = await this.returnMessage(index, "release", {});
+      const error = await this.returnMessage(index, action, body);
       if (!error || !isRetriable(error) || this.lease.ended || this.options.aborted.aborted) {
         return error;
       }
@@ -201,7 +208,10 @@ export class Run {
         );
       const needsRelease = isOutage || (isRetriable(error) && start < this.unknownEnd);
       // If the commit took effect, the messages after it are still leased.
-      if (needsRelease && hasCode(await this.releaseMessage(start), "LEASE_EXPIRED")) {
+      if (
+        needsRelease &&
+        hasCode(await this.returnDespiteOutage(start, "release", {}), "LEASE_EXPIRED")
+      ) {
         await this.returnRemainingMessages(end);
       }
     }

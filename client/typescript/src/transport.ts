@@ -1,9 +1,11 @@
 import http from "node:http";
 import https from "node:https";
+import type { Socket } from "node:net";
 import type { SecureContextOptions } from "node:tls";
 import {
   ERROR_CODES,
   type ErrorCode,
+  getRefusal,
   IdleSessionError,
   isRetriable,
   NotSentError,
@@ -24,6 +26,9 @@ const MAX_IDLE_MS = 30_000;
 /** Allows a second attempt after a broker that does not answer. */
 export const REQUEST_TIMEOUT_MS = 15_000;
 const MAX_EXCERPT_LENGTH = 200;
+/** The delay doubles at each failback, since a broker can be ready and still fail some requests. */
+const MIN_FAILBACK_DELAY_MS = 60_000;
+const MAX_FAILBACK_DELAY_MS = 3_600_000;
 /** What a status means if a proxy sent it. The proxy may still have forwarded the request. */
 const PROXY_REFUSAL_CODES: Record<number, ErrorCode> = {
   400: "INVALID_REQUEST",
@@ -50,6 +55,8 @@ interface Response {
 interface Broker {
   url: string;
   agent: http.Agent;
+  /** Counts how often all connections of `agent` were replaced. */
+  generation: number;
 }
 
 export type TransportArguments = ConstructorParameters<typeof Transport>;
@@ -70,7 +77,10 @@ export function formatPath(...segments: string[]): string {
   return `/v1/${segments.map(encodeURIComponent).join("/")}`;
 }
 
-/** Sends requests to one broker until it fails, and then to the next. */
+/**
+ * Sends requests to one broker until it fails, and then to the next. It later returns to its first
+ * broker, so that restarts leave the clients evenly distributed.
+ */
 export class Transport {
   private readonly brokers: Broker[] = [];
   private readonly headers: Record<string, string> = {
@@ -78,6 +88,8 @@ export class Transport {
     "tiller-accepts-timers": "true",
   };
   private brokerIndex = 0;
+  private failbackDelayMs = MIN_FAILBACK_DELAY_MS;
+  private failbackTime = 0;
 
   constructor(
     private readonly urls: readonly string[],
@@ -123,7 +135,11 @@ export class Transport {
       const detail = `the request has ${content.length} bytes but the limit is ${MAX_REQUEST_BYTES}`;
       throw new NotSentError("TOO_LARGE", detail);
     }
+    if (this.brokerIndex !== 0 && performance.now() >= this.failbackTime) {
+      void this.failBack();
+    }
     const broker = this.brokers[index]!;
+    const { generation } = broker;
     try {
       const response = await this.sendToBroker(broker, method, path, content, timeoutMs);
       if (!response.clusterId) {
@@ -135,7 +151,7 @@ export class Transport {
       return parseReply(broker.url, response) as T;
     } catch (cause) {
       const error = toTillerError(cause);
-      this.failOver(index, error);
+      this.failOver(index, generation, error);
       throw error;
     }
   }
@@ -152,6 +168,7 @@ export class Transport {
     brokerOffset = 0,
   ): Promise<{ results: (T | TillerError)[]; deliveries?: Delivery[] }> {
     const index = (this.brokerIndex + brokerOffset) % this.brokerCount;
+    const { generation } = this.brokers[index]!;
     const { results = [], deliveries } = await this.sendRequest<{
       results?: (T | Problem)[];
       deliveries?: Delivery[];
@@ -165,7 +182,7 @@ export class Transport {
         return result;
       }
       const error = new TillerError(result.code, result.detail);
-      this.failOver(index, error);
+      this.failOver(index, generation, error);
       return error;
     });
     return { results: outcomes, deliveries };
@@ -175,10 +192,39 @@ export class Transport {
     this.brokers.forEach((broker) => broker.agent.destroy());
   }
 
-  /** Selects the successor of broker `index` if another broker may avoid `error`. */
-  private failOver(index: number, error: TillerError): void {
-    if (isRetriable(error) && this.brokerIndex === index) {
+  /** Leaves broker `index` if another broker may avoid `error`. */
+  private failOver(index: number, generation: number, error: TillerError): void {
+    const broker = this.brokers[index]!;
+    if (!isRetriable(error) || generation !== broker.generation) {
+      return;
+    }
+    // Behind a TCP load balancer, only a new connection can reach another broker.
+    // New connections would add to an overload.
+    if (getRefusal(error).code !== "OVERLOADED") {
+      replaceConnections(broker);
+    }
+    if (this.brokerIndex === index) {
+      if (index === 0) {
+        this.failbackTime = performance.now() + this.failbackDelayMs;
+      }
       this.brokerIndex = (index + 1) % this.brokers.length;
+    }
+  }
+
+  /** Selects the first broker if it is ready. No request waits for this probe. */
+  private async failBack(): Promise<void> {
+    this.failbackTime = performance.now() + this.failbackDelayMs;
+    const probe = this.sendToBroker(
+      this.brokers[0]!,
+      "GET",
+      "/readyz",
+      Buffer.alloc(0),
+      CONNECT_TIMEOUT_MS,
+    );
+    const response = await probe.catch(() => null);
+    if (response?.status === 200 && response.clusterId === this.headers[CLUSTER_HEADER]) {
+      this.brokerIndex = 0;
+      this.failbackDelayMs = Math.min(2 * this.failbackDelayMs, MAX_FAILBACK_DELAY_MS);
     }
   }
 
@@ -250,7 +296,25 @@ function createBroker(url: string, tls: SecureContextOptions | undefined): Broke
   return {
     url: origin + pathname.replace(/\/$/, ""),
     agent: protocol === "https:" ? new https.Agent(options) : new http.Agent(options),
+    generation: 0,
   };
+}
+
+/** Closes the idle connections, and each of the others after its response. */
+function replaceConnections(broker: Broker): void {
+  broker.generation++;
+  for (const socket of Object.values(broker.agent.freeSockets).flat()) {
+    socket?.destroy();
+  }
+  for (const socket of Object.values(broker.agent.sockets).flat()) {
+    if (socket && !socket.listeners("free").includes(destroySocket)) {
+      socket.once("free", destroySocket);
+    }
+  }
+}
+
+function destroySocket(this: Socket): void {
+  this.destroy();
 }
 
 function parseReply(url: string, response: Response): object {

@@ -43,7 +43,7 @@ MAX_COST = 4
 TRANSIENT_PROXY_CODES = {"INVALID_REQUEST", "PERMISSION_DENIED", "UNAUTHENTICATED"}
 # These failures are reported before the release, which may wait for the same outage.
 OUTAGE_CODES = {"OUTCOME_UNKNOWN", "UNAVAILABLE"}
-# A release that times out this often while renewals succeed is abandoned, so the lease expires.
+# A return that times out this often while renewals succeed is abandoned, so the lease expires.
 MAX_RENEWED_RELEASE_TIMEOUTS = 2
 
 CommitSender = Callable[[bytes], Future[None]]
@@ -156,16 +156,21 @@ class Run:
     def _return_remaining_messages(self, index: int) -> None:
         """Ends the lease if exactly the messages below `index` are committed."""
         if self._nack is not None and index == len(self._handled):
-            self._return_message(index, "nack", self._nack)
+            self._return_despite_outage(index, "nack", self._nack)
         elif index < len(self._deliveries):
-            self._release_message(index)
+            self._return_despite_outage(index, "release", {})
 
-    def _release_message(self, index: int) -> TillerError | None:
-        """Retries beyond the timeout: a lease outlasts an outage, and its expiry is an attempt."""
+    def _return_despite_outage(
+        self, index: int, action: str, body: JsonObject
+    ) -> TillerError | None:
+        """Retries beyond the timeout, since a lease outlasts an outage.
+
+        Its expiry would count an attempt, and lose a nack's action and delay.
+        """
         renewed_timeout_count = 0
         while renewed_timeout_count < MAX_RENEWED_RELEASE_TIMEOUTS:
             expiry_time = self.lease.min_expiry_time
-            error = self._return_message(index, "release", {})
+            error = self._return_message(index, action, body)
             is_retriable = error and get_refusal(error).code in RETRIABLE_CODES
             if not is_retriable or self.lease.ended or self._aborted.is_set():
                 break
@@ -217,7 +222,7 @@ class Run:
                 self._options.report_commit(effects.message, outcome)
             code = get_refusal(failure).code
             if code in OUTAGE_CODES or (code in RETRIABLE_CODES and start < self._unknown_end):
-                error = self._release_message(start)
+                error = self._return_despite_outage(start, "release", {})
                 # If the commit took effect, the messages after it are still leased.
                 if error and error.code == "LEASE_EXPIRED":
                     self._return_remaining_messages(end)

@@ -6,7 +6,6 @@ import os
 import random
 import select
 import ssl
-import sys
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -27,9 +26,10 @@ from ._errors import (
     get_refusal,
     mark_unconfirmed,
 )
-from ._http import encode_request, read_response
+from ._http import Response, encode_request, read_response
 from ._messages import JsonObject
 from ._process import disconnect_at_fork
+from ._threads import start_thread
 
 CLUSTER_HEADER = "Tiller-Cluster-Id"
 MAX_REQUEST_BYTES = 32 << 20
@@ -40,6 +40,9 @@ MAX_IDLE_S = 30.0
 # Allows a second attempt after a broker that does not answer.
 REQUEST_TIMEOUT_S = 15.0
 MAX_EXCERPT_BYTES = 200
+# The delay doubles at each failback, since a broker can be ready and still fail some requests.
+MIN_FAILBACK_DELAY_S = 60.0
+MAX_FAILBACK_DELAY_S = 3600.0
 # What a status means if a proxy sent it. The proxy may still have forwarded the request.
 PROXY_REFUSAL_CODES: dict[int, ErrorCode] = {
     400: "INVALID_REQUEST",
@@ -77,6 +80,7 @@ class ConnectionPool:
         self._uses_tls = parts.scheme == "https"
         self._ssl_context = ssl_context
         self._idle: deque[tuple[HTTPConnection, float]] = deque()
+        self._closed = False
 
     def acquire_connection(self, timeout: float) -> HTTPConnection:
         connection = self._take_idle_connection() or self._open_connection(timeout)
@@ -89,10 +93,15 @@ class ConnectionPool:
 
     def release_connection(self, connection: HTTPConnection) -> None:
         self._idle.append((connection, time.monotonic() + MAX_IDLE_S))
+        if self._closed:
+            self.close()
 
     def close(self) -> None:
-        while connection := self._take_idle_connection():
-            connection.close()
+        """Closes the idle connections, and each of the others once it is released."""
+        self._closed = True
+        with suppress(IndexError):
+            while True:
+                self._idle.pop()[0].close()
 
     def _take_idle_connection(self) -> HTTPConnection | None:
         with suppress(IndexError):
@@ -122,6 +131,7 @@ class ConnectionPool:
 class Transport:
     """Sends requests to one broker until it fails, and then to the next. Thread-safe.
 
+    It later returns to its first broker, so that restarts leave the clients evenly distributed.
     Only the process that created it may use it: two that share a connection read each other's
     responses. Threads end at a fork, but gevent's greenlets continue in the child.
     """
@@ -135,6 +145,8 @@ class Transport:
         random.shuffle(self._pools)
         self.broker_count = len(self._pools)
         self._pool_index = 0
+        self._failback_delay = MIN_FAILBACK_DELAY_S
+        self._failback_time = 0.0
         self._ssl_context = ssl_context
         self._process_id = os.getpid()
         self._closed = False
@@ -185,6 +197,7 @@ class Transport:
         transport._process_id = os.getpid()
         transport._pools = [pool.create_empty_copy() for pool in self._pools]
         random.shuffle(transport._pools)
+        transport._pool_index = 0
         for pool in self._pools:
             pool.close()
         return transport
@@ -198,7 +211,8 @@ class Transport:
         on_sent: SentListener | None = None,
     ) -> JsonObject:
         """Makes one attempt, and returns the reply or raises TillerError."""
-        return self._send_with_failover(self._pool_index, method, path, body, timeout, on_sent)
+        pool = self._select_pool(0)
+        return self._send_with_failover(pool, method, path, body, timeout, on_sent)
 
     def send_batch(
         self,
@@ -224,8 +238,8 @@ class Transport:
         on_sent: SentListener | None = None,
     ) -> JsonObject:
         """Does `send_batch`, and returns the whole reply."""
-        index = (self._pool_index + broker_offset) % self.broker_count
-        reply = self._send_with_failover(index, "POST", path, body, timeout, on_sent)
+        pool = self._select_pool(broker_offset)
+        reply = self._send_with_failover(pool, "POST", path, body, timeout, on_sent)
         results = reply.setdefault("results", [])
         if len(results) != count:
             detail = f"the reply has {len(results)} results but the request had {count} operations"
@@ -233,7 +247,7 @@ class Transport:
         for position, result in enumerate(results):
             if "code" in result:
                 results[position] = error = TillerError(result["code"], result["detail"])
-                self._fail_over(index, error)
+                self._fail_over(pool, error)
         return reply
 
     def close(self) -> None:
@@ -241,23 +255,41 @@ class Transport:
         for pool in self._pools:
             pool.close()
 
+    def _select_pool(self, broker_offset: int) -> ConnectionPool:
+        self._check_process()
+        if self._pool_index and time.monotonic() >= self._failback_time:
+            self._failback_time = time.monotonic() + self._failback_delay
+            with suppress(RuntimeError, MemoryError):
+                start_thread("failback", self._fail_back)
+        return self._pools[(self._pool_index + broker_offset) % self.broker_count]
+
+    def _fail_back(self) -> None:
+        """Selects the first broker if it is ready. No request waits for this probe."""
+        with suppress(TillerError):
+            response = self._fetch_response(
+                self._pools[0], "GET", "/readyz", b"", CONNECT_TIMEOUT_S
+            )
+            if response.status == 200:
+                self._pool_index = 0
+                self._failback_delay = min(2 * self._failback_delay, MAX_FAILBACK_DELAY_S)
+
     def _send_with_failover(
         self,
-        index: int,
+        pool: ConnectionPool,
         method: str,
         path: str,
         body: bytes,
         timeout: float,
         on_sent: SentListener | None = None,
     ) -> JsonObject:
-        self._check_process()
         if len(body) > MAX_REQUEST_BYTES:
             detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
             raise NotSentError("TOO_LARGE", detail)
         try:
-            return self._send_to_broker(self._pools[index], method, path, body, timeout, on_sent)
+            response = self._fetch_response(pool, method, path, body, timeout, on_sent)
+            return _parse_reply(pool.url, response.status, response.content)
         except TillerError as error:
-            self._fail_over(index, error)
+            self._fail_over(pool, error)
             raise
         except Exception as error:
             raise TillerError("OUTCOME_UNKNOWN", format_error(error)) from error
@@ -266,20 +298,34 @@ class Transport:
         if self.is_inherited():
             raise InheritedRequestError()
 
-    def _fail_over(self, index: int, error: TillerError) -> None:
-        """Selects the successor of broker `index` if another broker may avoid `error`."""
-        if get_refusal(error).code in RETRIABLE_CODES and self._pool_index == index:
-            self._pool_index = (index + 1) % len(self._pools)
+    def _fail_over(self, pool: ConnectionPool, error: TillerError) -> None:
+        """Leaves the broker of `pool` if another broker may avoid `error`."""
+        code = get_refusal(error).code
+        if code not in RETRIABLE_CODES:
+            return
+        for index, current_pool in enumerate(self._pools):
+            if current_pool is not pool:
+                continue
+            # Behind a TCP load balancer, only a new connection can reach another broker.
+            # New connections would add to an overload.
+            if code != "OVERLOADED":
+                self._pools[index] = pool.create_empty_copy()
+                pool.close()
+            if self._pool_index == index:
+                if index == 0:
+                    self._failback_time = time.monotonic() + self._failback_delay
+                self._pool_index = (index + 1) % self.broker_count
 
-    def _send_to_broker(
+    def _fetch_response(
         self,
         pool: ConnectionPool,
         method: str,
         path: str,
         body: bytes,
         timeout: float,
-        on_sent: SentListener | None,
-    ) -> JsonObject:
+        on_sent: SentListener | None = None,
+    ) -> Response:
+        """Returns the response of a broker of this cluster, or raises TillerError."""
         connection = pool.acquire_connection(timeout)
         # Another greenlet can fork while this one acquires the connection.
         self._check_process()
@@ -304,7 +350,7 @@ class Transport:
             raise _create_proxy_error(pool.url, response.status, response.content)
         if self._headers.setdefault(CLUSTER_HEADER, cluster_id) != cluster_id:
             raise NotSentError("UNAVAILABLE", f"{pool.url} belongs to another cluster")
-        return _parse_reply(pool.url, response.status, response.content)
+        return response
 
 
 def _format_authority(host: str, port: int | None) -> str:
@@ -313,7 +359,8 @@ def _format_authority(host: str, port: int | None) -> str:
 
 
 def wait_until_readable(connection: HTTPConnection, timeout: float) -> bool:
-    if sys.platform == "win32":
+    # Windows has no poll, and eventlet removes it.
+    if not hasattr(select, "poll"):
         return bool(select.select([connection.sock], [], [], timeout)[0])
     poller = select.poll()
     poller.register(connection.sock, select.POLLIN)

@@ -120,6 +120,7 @@ public final class Gateway implements AutoCloseable {
             tls == null ? null : verifier,
             address.getAddress().isLoopbackAddress(),
             extension);
+    router.route().order(Integer.MIN_VALUE).handler(new ConnectionRecycler(probes.canServe()));
     try {
       awaitResult(
           vertx.deployVerticle(

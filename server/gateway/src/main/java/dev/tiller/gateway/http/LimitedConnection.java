@@ -55,6 +55,7 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   private static final WriteBufferWaterMark ALWAYS_WRITABLE =
       new WriteBufferWaterMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
 
+  private final long openTimeMs = getMonotonicMs();
   private final Channel channel;
   private final OutputLimiter output;
   private final HeaderCounter headerCounter;
@@ -99,8 +100,12 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     channel.pipeline().addBefore(decoderName, null, connection.headerCounter);
   }
 
-  static LimitedConnection of(HttpConnection connection) {
+  public static LimitedConnection of(HttpConnection connection) {
     return ((ConnectionBase) connection).channel().attr(KEY).get();
+  }
+
+  public long getAgeMs() {
+    return getMonotonicMs() - openTimeMs;
   }
 
   ScheduledExecutorService getLoop() {

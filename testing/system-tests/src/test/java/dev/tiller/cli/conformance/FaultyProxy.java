@@ -14,6 +14,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,6 +51,8 @@ final class FaultyProxy implements AutoCloseable {
   private final HttpServer server;
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Request> requests = new CopyOnWriteArrayList<>();
+  private final Set<InetSocketAddress> peers = ConcurrentHashMap.newKeySet();
+  private volatile Set<InetSocketAddress> refusedPeers = Set.of();
   private volatile Function<String, Action> policy = path -> Action.FORWARD;
   private volatile Consumer<Request> requestListener = request -> {};
 
@@ -80,6 +84,11 @@ final class FaultyProxy implements AutoCloseable {
 
   void refusePaths(String... suffixes) {
     policy = path -> Stream.of(suffixes).anyMatch(path::endsWith) ? Action.REFUSE : Action.FORWARD;
+  }
+
+  /** Acts as a TCP load balancer whose existing connections lead to a broker that is cut off. */
+  void refuseExistingConnections() {
+    refusedPeers = Set.copyOf(peers);
   }
 
   void forwardAll() {
@@ -121,7 +130,9 @@ final class FaultyProxy implements AutoCloseable {
               path, exchange.getRequestHeaders().getFirst(CLUSTER_HEADER), new String(body, UTF_8));
       requests.add(request);
       requestListener.accept(request);
-      Action action = policy.apply(path);
+      peers.add(exchange.getRemoteAddress());
+      Action action =
+          refusedPeers.contains(exchange.getRemoteAddress()) ? Action.REFUSE : policy.apply(path);
       if (action == Action.REFUSE) {
         sendProblem(exchange, 503, "UNAVAILABLE");
         return;
