@@ -4,9 +4,9 @@ package dev.tiller.client;
 public enum AttemptOutcome {
   /** Its effects are committed. */
   COMMITTED,
-  /** Its commit was refused or never sent, so it had no effect. */
+  /** Its commit, or the nack that carried its decision, was refused or never sent. */
   COMMIT_FAILED,
-  /** Its commit may have taken effect. */
+  /** Its commit, or the nack that carried its decision, may have taken effect. */
   COMMIT_UNKNOWN,
   /** The handler threw, or its stage failed. */
   HANDLER_FAILED,

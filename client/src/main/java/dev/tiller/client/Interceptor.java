@@ -15,6 +15,15 @@ public interface Interceptor {
   }
 
   /**
+   * Does {@link #onSend} for an idempotent send. Its repeat fails with {@code CONFLICT} if the
+   * results differ in more than the headers {@code traceparent}, {@code tracestate} and {@code
+   * baggage}.
+   */
+  default Message onIdempotentSend(Message message) {
+    return onSend(message);
+  }
+
+  /**
    * Runs on a handler's thread before the handler.
    *
    * @return a scope that is closed on the same thread when the handler returns or throws. An {@link

@@ -3,16 +3,24 @@ package dev.tiller.junit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tiller.client.Message;
 import dev.tiller.client.Producer;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.tracing.OpenTelemetryInterceptor;
 import io.opentelemetry.api.common.AttributeKey;
 import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.context.Context;
 import io.opentelemetry.context.Scope;
+import io.opentelemetry.context.propagation.ContextPropagators;
+import io.opentelemetry.context.propagation.TextMapGetter;
+import io.opentelemetry.context.propagation.TextMapPropagator;
+import io.opentelemetry.context.propagation.TextMapSetter;
+import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.testing.junit5.OpenTelemetryExtension;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +100,53 @@ class OpenTelemetryTest {
   }
 
   @Test
+  void deadLetteringAfterTheLeaseHasEndedIsAnError() {
+    String queue = createQueue();
+    sendMessage(queue, "a");
+    CompletableFuture<Throwable> reportedError = new CompletableFuture<>();
+    client
+        .newWorker(queue)
+        .onError(reportedError::complete)
+        .start(
+            (message, transaction) -> {
+              client.getAdminClient().getMessageAdmin().purgeQueue(queue, count -> {}).join();
+              transaction.deadLetter("scripted");
+            });
+
+    assertThat(formatSpan(awaitSpans(1).get(0))).isEqualTo("ERROR commit_failed LEASE_EXPIRED");
+    assertThat(reportedError.getNow(null)).hasMessageContaining("LEASE_EXPIRED");
+  }
+
+  @Test
+  @SuppressWarnings("try") // The scope is only closed.
+  void idempotentSendIsRepeatableAndTracedWithAnotherPropagator(EmbeddedBroker broker) {
+    String queue = createQueue();
+    OpenTelemetrySdk telemetry =
+        OpenTelemetrySdk.builder()
+            .setTracerProvider(
+                ((OpenTelemetrySdk) TELEMETRY.getOpenTelemetry()).getSdkTracerProvider())
+            .setPropagators(ContextPropagators.create(new SpanIdPropagator()))
+            .build();
+    client.close();
+    client =
+        TillerClient.builder(broker.getBootstrap())
+            .interceptor(new OpenTelemetryInterceptor(telemetry))
+            .build();
+    List<String> spanIds = new ArrayList<>();
+    for (boolean isRepeat : List.of(false, true)) {
+      Span request = telemetry.getTracer("test").spanBuilder("request").startSpan();
+      spanIds.add(request.getSpanContext().getSpanId());
+      try (Scope scope = request.makeCurrent()) {
+        assertThat(client.sendIdempotent(Message.of(queue, "a", BODY), "1").join().duplicate())
+            .isEqualTo(isRepeat);
+      }
+    }
+    client.newWorker(queue).start((message, transaction) -> {});
+
+    assertThat(awaitSpans(1).get(0).getParentSpanId()).isEqualTo(spanIds.get(0));
+  }
+
+  @Test
   @SuppressWarnings("try") // The scope is only closed.
   void traceContinuesFromTheSendThroughAnAsynchronousOutput() {
     String dispatch = createQueue();
@@ -139,5 +194,23 @@ class OpenTelemetryTest {
         span.getStatus().getStatusCode().name(),
         span.getAttributes().get(AttributeKey.stringKey("messaging.tiller.outcome")),
         span.getAttributes().get(AttributeKey.stringKey("error.type")));
+  }
+
+  /** Like B3, it has a header of its own that differs between spans. */
+  private static final class SpanIdPropagator implements TextMapPropagator {
+    @Override
+    public List<String> fields() {
+      return List.of("span-id");
+    }
+
+    @Override
+    public <C> void inject(Context context, C carrier, TextMapSetter<C> setter) {
+      setter.set(carrier, "span-id", Span.fromContext(context).getSpanContext().getSpanId());
+    }
+
+    @Override
+    public <C> Context extract(Context context, C carrier, TextMapGetter<C> getter) {
+      return context;
+    }
   }
 }

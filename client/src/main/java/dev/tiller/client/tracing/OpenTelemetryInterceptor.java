@@ -11,6 +11,7 @@ import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
 import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.api.trace.propagation.W3CTraceContextPropagator;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.context.Scope;
 import io.opentelemetry.context.propagation.TextMapGetter;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ public final class OpenTelemetryInterceptor implements Interceptor {
         }
       };
 
+  /** The headers in which the repeat of an idempotent send may differ. */
+  private static final Set<String> W3C_HEADERS = Set.of("traceparent", "tracestate", "baggage");
+
+  private static final TextMapPropagator W3C_PROPAGATOR = W3CTraceContextPropagator.getInstance();
+
   private final Tracer tracer;
   private final TextMapPropagator propagator;
 
@@ -64,6 +71,18 @@ public final class OpenTelemetryInterceptor implements Interceptor {
     return addContext(message, Context.current());
   }
 
+  /** Adds the context in the W3C format only, whichever propagators are configured. */
+  @Override
+  public Message onIdempotentSend(Message message) {
+    Map<String, String> headers = formatContext(propagator, Context.current());
+    if (headers.isEmpty() || hasAnyHeader(message, headers)) {
+      return message;
+    }
+    headers.keySet().retainAll(W3C_HEADERS);
+    headers.putAll(formatContext(W3C_PROPAGATOR, Context.current()));
+    return addHeaders(message, headers);
+  }
+
   @Override
   public Message onOutput(ReceivedMessage input, Message output) {
     Context current = Context.current();
@@ -74,7 +93,8 @@ public final class OpenTelemetryInterceptor implements Interceptor {
   @Override
   @SuppressWarnings("MustBeClosedChecker") // The worker closes the result.
   public AttemptScope onHandle(ReceivedMessage message) {
-    Context parent = propagator.extract(Context.root(), message.headers(), HEADER_GETTER);
+    Context w3cParent = W3C_PROPAGATOR.extract(Context.root(), message.headers(), HEADER_GETTER);
+    Context parent = propagator.extract(w3cParent, message.headers(), HEADER_GETTER);
     Span span =
         tracer
             .spanBuilder("process " + message.queue())
@@ -130,12 +150,24 @@ public final class OpenTelemetryInterceptor implements Interceptor {
     return Span.fromContext(context).getSpanContext().getTraceId();
   }
 
-  /** A message keeps a context that the application has given it. */
   private Message addContext(Message message, Context context) {
+    return addHeaders(message, formatContext(propagator, context));
+  }
+
+  private static Map<String, String> formatContext(TextMapPropagator propagator, Context context) {
     Map<String, String> headers = new LinkedHashMap<>();
     propagator.inject(context, headers, (carrier, name, value) -> headers.put(name, value));
-    return headers.isEmpty() || !Collections.disjoint(headers.keySet(), message.headers().keySet())
+    return headers;
+  }
+
+  /** A message keeps a context that the application has given it. */
+  private static Message addHeaders(Message message, Map<String, String> headers) {
+    return headers.isEmpty() || hasAnyHeader(message, headers)
         ? message
         : message.withHeaders(headers);
+  }
+
+  private static boolean hasAnyHeader(Message message, Map<String, String> headers) {
+    return !Collections.disjoint(headers.keySet(), message.headers().keySet());
   }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,8 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   final CompletableFuture<SendReceipt> submitSend(Message message, long sequence) {
     PendingSend send;
     try {
-      StagedMessage staged = StagedMessage.copyOf(interceptMessage(context, message));
+      StagedMessage staged =
+          StagedMessage.copyOf(interceptMessage(context.getInterceptor()::onSend, message));
       send =
           new PendingSend(
               staged,
@@ -151,10 +153,9 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     markClosed();
   }
 
-  static Message interceptMessage(ClientContext context, Message message) {
+  static Message interceptMessage(UnaryOperator<Message> interceptor, Message message) {
     try {
-      return Objects.requireNonNull(
-          context.getInterceptor().onSend(message), "onSend returned null");
+      return Objects.requireNonNull(interceptor.apply(message), "the interceptor returned null");
     } catch (RuntimeException exception) {
       TillerException refusal =
           new TillerException(

@@ -52,7 +52,9 @@ public final class IdempotentSender {
       Message message, String idempotencyKey, @Nullable Instant createdAt) {
     return ClientCall.catchRefusal(
         () -> {
-          Message intercepted = AbstractProducer.interceptMessage(context, message);
+          Message intercepted =
+              AbstractProducer.interceptMessage(
+                  context.getInterceptor()::onIdempotentSend, message);
           MessageView staged =
               stageMessage(new IdempotentMessage(intercepted, idempotencyKey, createdAt));
           SendBuffer.Allocation allocation =

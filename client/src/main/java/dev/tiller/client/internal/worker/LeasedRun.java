@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
@@ -14,6 +15,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.IntrusiveList;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,11 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
   private boolean handlersStopped;
   private boolean executionEnded;
   private boolean ending;
+
+  /** A transaction whose outcome is that of its nack, until that is reported. */
+  private @Nullable StagedTransaction pendingDecision;
+
+  private boolean decisionSent;
 
   LeasedRun(
       ClientContext context,
@@ -165,13 +172,19 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     }
     StagedTransaction unsuccessful = execution.getUnsuccessfulTransaction();
     if (unsuccessful != null) {
-      worker.getListeners().reportAttempt(unsuccessful, null);
+      switch (unsuccessful.getDecision()) {
+        case FAIL, ABANDON -> worker.getListeners().reportAttempt(unsuccessful, null);
+        default -> pendingDecision = unsuccessful;
+      }
     }
     Throwable error = unsuccessful != null ? unsuccessful.getError() : execution.getRejection();
     if (error != null) {
       worker
           .getListeners()
           .reportError(unsuccessful == null ? null : unsuccessful.getMessage(), error);
+    }
+    if (ending) {
+      reportDecision(Errors.createClosed("worker"));
     }
     advanceRun();
   }
@@ -181,6 +194,11 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     ending = true;
     stopRenewing();
     committer.abortCommits();
+    reportDecision(
+        decisionSent
+            ? new TillerException(
+                ErrorCode.OUTCOME_UNKNOWN, "the worker was closed before the nack had a result")
+            : Errors.createClosed("worker"));
     advanceRun();
     worker.getIsolation().onRunEnded(this);
   }
@@ -247,6 +265,11 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
   /** Ends the run once {@code nack}, if there is one, has its result. */
   private void endRun(Nack.@Nullable Builder nack) {
     if (nack == null) {
+      if (pendingDecision != null) {
+        reportDecision(
+            new TillerException(
+                ErrorCode.LEASE_EXPIRED, "the commit of an earlier message has ended the run"));
+      }
       stopRenewing();
       worker.onRunEnded(this);
       return;
@@ -267,6 +290,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
                     .reportError(
                         requireNonNull(execution.getUnsuccessfulTransaction()).getMessage(),
                         refusal);
+                reportDecision(refusal);
                 worker.onLeaseDropped();
                 endRun(null);
               }
@@ -275,6 +299,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
 
   private void sendNack(Nack.Builder nack) {
     // If the nack is lost, the lease expires, which counts an attempt and ignores its action.
+    decisionSent = nack.getIndex() == execution.getSucceededCount();
     long requestMs = context.getMonotonicMs();
     context
         .getRouter()
@@ -291,6 +316,9 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
                 endRun(createNackAfterCommit(endIndex));
                 return;
               }
+              if (decisionSent) {
+                onDecisionAnswered(response, earlierOutcomeUnknown);
+              }
               if (nack.getUnattempted()) {
                 worker.onReturnEnded(nack.getLease(), response);
               }
@@ -301,6 +329,23 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
               }
               endRun(null);
             });
+  }
+
+  private void onDecisionAnswered(Response response, boolean earlierOutcomeUnknown) {
+    if (!response.hasFailure()) {
+      reportDecision(null);
+    } else if (pendingDecision != null) {
+      TillerException failure = Errors.toException(response.getFailure(), earlierOutcomeUnknown);
+      worker.getListeners().reportCommitError(pendingDecision.getMessage(), failure);
+      reportDecision(failure);
+    }
+  }
+
+  private void reportDecision(@Nullable TillerException failure) {
+    if (pendingDecision != null) {
+      worker.getListeners().reportAttempt(pendingDecision, failure);
+      pendingDecision = null;
+    }
   }
 
   private void stopRenewing() {

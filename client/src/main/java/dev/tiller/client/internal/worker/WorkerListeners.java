@@ -54,23 +54,14 @@ final class WorkerListeners {
     callCommitListener(settings.commitListener(), transaction.getMessage(), failure);
   }
 
-  /** Ends an attempt's scope. {@code commitFailure} is null unless a commit has failed. */
-  void reportAttempt(StagedTransaction transaction, @Nullable TillerException commitFailure) {
+  /** Ends an attempt's scope. {@code failure} is null unless its commit or nack has failed. */
+  void reportAttempt(StagedTransaction transaction, @Nullable TillerException failure) {
     AttemptScope scope = transaction.getAttemptScope();
     if (scope == null) {
       return;
     }
-    AttemptOutcome outcome =
-        switch (transaction.getDecision()) {
-          case COMMIT -> getCommitOutcome(commitFailure);
-          case NACK -> AttemptOutcome.NACKED;
-          case DEFER -> AttemptOutcome.DEFERRED;
-          case DEAD_LETTER -> AttemptOutcome.DEAD_LETTERED;
-          case PARK -> AttemptOutcome.PARKED;
-          case ABANDON -> AttemptOutcome.ABANDONED;
-          case FAIL -> AttemptOutcome.HANDLER_FAILED;
-        };
-    Throwable error = commitFailure == null ? transaction.getError() : commitFailure;
+    AttemptOutcome outcome = getOutcome(transaction, failure);
+    Throwable error = failure == null ? transaction.getError() : failure;
     callListener(() -> scope.onOutcome(outcome, error));
   }
 
@@ -123,9 +114,18 @@ final class WorkerListeners {
     }
   }
 
-  private static AttemptOutcome getCommitOutcome(@Nullable TillerException failure) {
+  private static AttemptOutcome getOutcome(
+      StagedTransaction transaction, @Nullable TillerException failure) {
     if (failure == null) {
-      return AttemptOutcome.COMMITTED;
+      return switch (transaction.getDecision()) {
+        case COMMIT -> AttemptOutcome.COMMITTED;
+        case NACK -> AttemptOutcome.NACKED;
+        case DEFER -> AttemptOutcome.DEFERRED;
+        case DEAD_LETTER -> AttemptOutcome.DEAD_LETTERED;
+        case PARK -> AttemptOutcome.PARKED;
+        case ABANDON -> AttemptOutcome.ABANDONED;
+        case FAIL -> AttemptOutcome.HANDLER_FAILED;
+      };
     }
     return failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
         ? AttemptOutcome.COMMIT_UNKNOWN
