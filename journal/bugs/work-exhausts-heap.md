@@ -25,6 +25,6 @@ they are created. The mover of dead letters takes over a bounded number of keys,
 | Make incoming transfers wait | Their frames are already in memory, so only a refusal frees anything. |
 
 **Cost.** A transfer needs two atomic additions at each end. A refused transfer delays its stream by one backoff. Sends and commits for topics get `OVERLOADED`
-from about 15 MiB of uncommitted copies per shard and GiB of heap, where small ones had no limit. The budgets can take 44% of `queue-memory-bytes` in addition, if all are full at once.
+from about 15 MiB of uncommitted copies per shard and GiB of heap, where small ones had no limit. The budgets can take 50% of `queue-memory-bytes` in addition, if all are full at once.
 
 **Tests.** `WorkMemoryTest`, `WorkBudgetTest`.

@@ -108,6 +108,18 @@ class WorkMemoryTest {
   }
 
   @Test
+  void firstScansOfManyQueuesRunInTurn() {
+    QUEUE_IDS.forEach(queueId -> cluster.sendMessages(queueId, "k", "body"));
+    restartLeaders();
+    cluster.shards.forEach(shard -> shard.store.pauseScans(key -> key.table() == Tables.KEY));
+
+    TestWorker worker = subscribeToQueues(100);
+
+    assertThat(resumeReads()).isEqualTo(1);
+    assertThat(drainWorker(worker)).hasSize(QUEUE_IDS.size());
+  }
+
+  @Test
   void parkedKeysThatWaitForTheirMoveLeaveTheMemoryForLeases() {
     QUEUE_IDS.forEach(queueId -> cluster.sendToKeys(queueId, "k", 250, 0));
     parkKeys();

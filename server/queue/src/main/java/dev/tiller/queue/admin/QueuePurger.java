@@ -16,6 +16,7 @@ import dev.tiller.queue.outbox.WaiterList;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,7 +119,10 @@ public final class QueuePurger {
         page ->
             step.awaitDecisions(
                 outbox.getPrepares().listPendingDecisions(queue.queueId),
-                () -> readKeys(page, cutoff, step),
+                () ->
+                    runtime.reserveMove(
+                        estimateReadBytes(page, cutoff),
+                        reservation -> readKeys(page, cutoff, step, reservation)),
                 () -> page.entries().forEach(keys::releaseKey));
     int maxCount = runtime.sizes.pageRows();
     queue.awaitAdmittedKeys(
@@ -126,7 +130,19 @@ public final class QueuePurger {
         () -> KeyPage.acquirePage(runtime, keys, from, endKey, maxCount, List.of(), onAcquired));
   }
 
-  private void readKeys(KeyPage page, long cutoff, Step step) {
+  private long estimateReadBytes(KeyPage page, long cutoff) {
+    long byteCount = 0;
+    for (KeyEntry entry : page.entries()) {
+      if (entry.needsReadToDiscard()) {
+        byteCount += entry.getMessageCount() * entry.getMaxMessageBytes();
+      } else if (editor.getRecentArrivals().mayHaveArrivalSince(entry, cutoff)) {
+        byteCount += entry.getMaxMessageBytes();
+      }
+    }
+    return Math.min(byteCount, (long) runtime.sizes.pageBytes() * PAGES_PER_STEP);
+  }
+
+  private void readKeys(KeyPage page, long cutoff, Step step, Reservation reservation) {
     DependentTask operation = new DependentTask(runtime.batchGate);
     List<KeyDeletion> deletions = new ArrayList<>();
     long remainingCount = (long) runtime.sizes.pageRows() * PAGES_PER_STEP;
@@ -148,7 +164,11 @@ public final class QueuePurger {
       deletions.add(deletion);
       remainingCount -= count;
     }
-    operation.start(() -> deleteMessages(page, deletions, step));
+    operation.start(
+        () -> {
+          reservation.release();
+          deleteMessages(page, deletions, step);
+        });
   }
 
   private void deleteMessages(KeyPage page, List<KeyDeletion> deletions, Step step) {

@@ -12,6 +12,7 @@ import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
@@ -212,12 +213,15 @@ public final class UnindexedTimers {
     long nowMs = Math.max(0, runtime.loop.getWallClockMs());
     Sweep sweep = sweepsByQueue.get(queue.queueId);
     if (sweep != null) {
-      runtime.store.scan(
+      TableScan.scanReservedRows(
+          runtime,
+          runtime.pageMemory,
           sweep.cursor,
           RowKey.of(Tables.TIMER, queue.range.end()),
           PAGES_PER_STEP * runtime.sizes.pageRows(),
           runtime.sizes.pageBytes(),
-          page -> {
+          (page, reservation) -> {
+            runtime.store.afterCommit(reservation::release);
             if (!runtime.catalog.isDeleted(queue.queueId)) {
               indexPage(queue, sweep, page);
             }

@@ -7,6 +7,7 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
@@ -219,12 +220,17 @@ final class KeyPager {
         queue.ageCutoff.startCycle();
       }
       evictedKeysByQueue.put(queue.queueId, new HashSet<>());
-      runtime.store.scan(
+      TableScan.scanReservedRows(
+          runtime,
+          runtime.keyScanMemory,
           queue.scanCursor,
           RowKey.of(Tables.KEY, queue.range.end()),
           getScanRows(),
           runtime.sizes.pageBytes(),
-          page -> onPage(queue, page));
+          (page, reservation) -> {
+            reservation.release();
+            onPage(queue, page);
+          });
     }
   }
 

@@ -64,6 +64,7 @@ public final class ShardRuntime {
   public final MemoryBudget.Account sessionMemory;
   public final WorkBudget.Account pageMemory;
 
+  public final WorkBudget.Account keyScanMemory;
   public final WorkBudget.Account tailReadMemory;
   public final WorkBudget.Account outgoingTransferMemory;
   public final WorkBudget.Account incomingTransferMemory;
@@ -105,6 +106,7 @@ public final class ShardRuntime {
     sessionMemory = openAccount(memory.sessions());
     pageMemory = openAccount(memory.work().pages());
     moveMemory = openAccount(memory.work().moves());
+    keyScanMemory = openAccount(memory.work().keyScans());
     tailReadMemory = openAccount(memory.work().tailReads());
     outgoingTransferMemory = openAccount(memory.work().outgoingTransfers());
     incomingTransferMemory = openAccount(memory.work().incomingTransfers());

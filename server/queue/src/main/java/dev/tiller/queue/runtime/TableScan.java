@@ -67,10 +67,27 @@ public final class TableScan {
       RowKey to,
       int pageCount,
       BiConsumer<ScanResult, WorkBudget.Reservation> callback) {
-    int maxRows = pageCount * runtime.sizes.pageRows();
-    int maxBytes = pageCount * runtime.sizes.pageBytes();
+    scanReservedRows(
+        runtime,
+        runtime.pageMemory,
+        from,
+        to,
+        pageCount * runtime.sizes.pageRows(),
+        pageCount * runtime.sizes.pageBytes(),
+        callback);
+  }
+
+  /** Does {@link #scanReservedPage} with the budget of {@code memory} and a page of any size. */
+  public static void scanReservedRows(
+      ShardRuntime runtime,
+      WorkBudget.Account memory,
+      RowKey from,
+      RowKey to,
+      int maxRows,
+      int maxBytes,
+      BiConsumer<ScanResult, WorkBudget.Reservation> callback) {
     long rowBytes = getMaxRowBytes(from.table());
-    runtime.pageMemory.reserveBytes(
+    memory.reserveBytes(
         Math.min(maxRows * rowBytes, maxBytes + rowBytes),
         reservation ->
             runtime.store.scan(

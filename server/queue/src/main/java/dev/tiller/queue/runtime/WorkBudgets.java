@@ -6,6 +6,7 @@ package dev.tiller.queue.runtime;
  *
  * @param pages the rows that a background scan has read, until it has processed them
  * @param moves the messages that are due, expire or become dead letters, until their batch commits
+ * @param keyScans the pages of key rows that deliveries wait for, while they are read
  * @param tailReads the rows of tails from the start of their read until they count as prefetched
  * @param outgoingTransfers transfers from the start of their read until their response
  * @param incomingTransfers transfers from their arrival until their response
@@ -14,6 +15,7 @@ package dev.tiller.queue.runtime;
 public record WorkBudgets(
     WorkBudget pages,
     WorkBudget moves,
+    WorkBudget keyScans,
     WorkBudget tailReads,
     WorkBudget outgoingTransfers,
     WorkBudget incomingTransfers,
@@ -28,6 +30,7 @@ public record WorkBudgets(
   static WorkBudgets createForTotal(long totalBytes) {
     return new WorkBudgets(
         createBudget(totalBytes, 4),
+        createBudget(totalBytes, 6),
         createBudget(totalBytes, 6),
         createBudget(totalBytes, 6),
         createBudget(totalBytes, 6),
