@@ -13,6 +13,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.RequestStamp;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -71,9 +72,22 @@ public record ProtocolCalls(TillerClient client) {
   }
 
   /** Renews a lease, whose deadline may move backwards, and returns the time that is left. */
-  public CompletableFuture<Duration> replaceDeadline(String lease, Duration leaseDuration) {
+  public CompletableFuture<Duration> replaceDeadline(
+      String lease, Duration leaseDuration, RequestStamp stamp) {
     return ((DefaultLowLevelClient) client.getLowLevelClient())
-        .renewLease(lease, leaseDuration, /* mayShorten= */ true);
+        .renewLease(lease, leaseDuration, stamp);
+  }
+
+  /** Nacks a lease without a delay, unless {@code stamp} precedes a change of its deadline. */
+  public CompletableFuture<Void> endLease(String lease, String error, RequestStamp stamp) {
+    return ClientCall.catchRefusal(
+        () ->
+            ((DefaultLowLevelClient) client.getLowLevelClient())
+                .sendNack(
+                    LeaseReference.decodeText(lease)
+                        .createNack(error)
+                        .setDelayMs(0)
+                        .setStamp(stamp)));
   }
 
   private DefaultAdminClient getAdmin() {

@@ -48,6 +48,32 @@ class SqsCatalogTest {
   }
 
   @Test
+  void changeUnderAFastClockExcludesNoLaterRequest() {
+    cluster.loop.shiftWallClock(3_600_000);
+    cluster.createQueue("q");
+    cluster.loop.shiftWallClock(-3_600_000);
+
+    cluster.executeRequest(createUpdate(1000, cluster.loop.getWallClockMs()));
+
+    assertThat(getQueue().getQueue().getSettings().getLeaseMs()).isEqualTo(1000);
+  }
+
+  @Test
+  void lookupOfARecreatedQueueExcludesTheSendsOfItsPredecessor() {
+    int queueId = cluster.createQueue("q");
+    assertThat(cluster.lookUpQueue(cluster.getBroker(2), "q").getQueue().getMinSendDateMs())
+        .isZero();
+    long sendDateMs = cluster.loop.getWallClockMs();
+    cluster.executeRequest(FakeCluster.createDeleteRequest("q", queueId));
+    cluster.loop.advanceMs(5000);
+    cluster.createQueue("q");
+    cluster.loop.advanceMs(5000);
+
+    assertThat(cluster.lookUpQueue(cluster.getBroker(2), "q").getQueue().getMinSendDateMs())
+        .isBetween(sendDateMs + 1000, sendDateMs + 4000);
+  }
+
+  @Test
   void deletedNameIsRefusedForOneMinute() {
     cluster.executeRequest(FakeCluster.createDeleteRequest("q", cluster.createQueue("q")));
     cluster.loop.advanceMs(55_000);

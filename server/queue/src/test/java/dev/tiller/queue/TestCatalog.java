@@ -7,6 +7,7 @@ import dev.tiller.protocol.wire.QueueSettings;
 import dev.tiller.protocol.wire.Topic;
 import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.shard.Catalog;
+import dev.tiller.shard.Quotas;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class TestCatalog implements Catalog {
   private final Map<Integer, QueueDescriptor> topics = new HashMap<>();
 
   boolean outdated;
+  Quotas quotas = Quotas.NONE;
   int featureLevel = FeatureLevel.MAX;
 
   void putQueue(int queueId, String name) {
@@ -62,6 +64,11 @@ public final class TestCatalog implements Catalog {
   @Override
   public boolean hasTopics() {
     return !topics.isEmpty();
+  }
+
+  @Override
+  public Quotas getQuotas() {
+    return quotas;
   }
 
   void editSettings(int queueId, Consumer<QueueSettings.Builder> editor) {

@@ -125,6 +125,7 @@ final class MessageGaps {
           .clearRetryAtMs()
           .clearParked()
           .clearAwaitingOperator()
+          .clearAwaitingMove()
           .clearHeadTimerName()
           .clearHasStuckKeyRow();
     }

@@ -7,6 +7,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.ProtocolCalls;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.RequestStamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -95,14 +96,16 @@ final class LeaseActions {
     }
     String lease = getLease(queue, entry);
     Duration timeout = Duration.ofSeconds(timeoutS);
+    // The date only orders the requests of one consumer, so it may have any skew.
+    RequestStamp stamp =
+        request.createStamp(Math.max(0, request.getDateMs(Long.MAX_VALUE))).build();
     CompletableFuture<Duration> change =
         timeout.isZero()
             ? request
-                .getClient()
-                .getLowLevelClient()
-                .nack(lease, timeout, "the visibility timeout was set to 0")
+                .getCalls()
+                .endLease(lease, "the visibility timeout was set to 0", stamp)
                 .thenApply(unused -> timeout)
-            : request.getCalls().replaceDeadline(lease, timeout);
+            : request.getCalls().replaceDeadline(lease, timeout, stamp);
     return SqsException.mapErrors(change, VISIBILITY_ERRORS)
         .thenApply(
             remaining -> {

@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.ErrorCode;
+import dev.tiller.gateway.api.ReplyDelay;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.protocol.Limits;
-import dev.tiller.protocol.RequestDate;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.DeleteQueue;
-import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.ListQueues;
 import dev.tiller.protocol.wire.PutQueue;
 import dev.tiller.protocol.wire.QueueChanges;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -174,18 +174,36 @@ final class QueueActions {
     request.parameters().allowOnly("QueueUrl");
     long dateMs = request.requireAdminDateMs();
     long deadlineMs = getMonotonicMs() + Limits.LAST_HTTP_PURGE_STEP_MS;
+    PutQueue.Builder record =
+        PutQueue.newBuilder()
+            .setName(request.getQueue())
+            .setMode(PutQueue.Mode.UPDATE)
+            .setPurge(
+                request.createStamp(dateMs).setExecutionId(ThreadLocalRandom.current().nextLong()));
     return request
-        .readQueue(request.getQueue())
-        .thenCompose(entry -> startPurge(request, entry, dateMs, deadlineMs - getMonotonicMs()))
+        .getCalls()
+        .writeController(ControllerRequest.newBuilder().setPutQueue(record))
+        .exceptionallyCompose(QueueActions::awaitOtherCopy)
+        .thenCompose(
+            response ->
+                startPurge(request, response.getQueue(), dateMs, deadlineMs - getMonotonicMs()))
         .thenApply(count -> Map.of());
+  }
+
+  /** Reports {@code failure} only once the copy of the purge that was admitted has ended. */
+  private static <T> CompletableFuture<T> awaitOtherCopy(Throwable failure) {
+    SqsException refusal = SqsException.fromFailure(failure);
+    return ReplyDelay.delayReply(
+            refusal.getError() == SqsError.REQUEST_SUPERSEDED ? Limits.LAST_HTTP_PURGE_STEP_MS : 0)
+        .thenCompose(unused -> CompletableFuture.failedFuture(refusal));
   }
 
   private static CompletableFuture<Long> startPurge(
       SqsRequest request, QueueEntry entry, long dateMs, long timeoutMs) {
     String queue = entry.getQueue().getName();
-    Failure late = RequestDate.checkNotBefore(dateMs, entry.getChangedAtMs(), queue);
-    if (late != null) {
-      throw new SqsException(SqsError.REQUEST_SUPERSEDED, late.getDetail());
+    SqsRequest.checkDate(dateMs, entry.getChangedAtMs(), queue);
+    if (timeoutMs <= 0) {
+      throw SqsError.SERVICE_UNAVAILABLE.createException("the purge has not started in time");
     }
     return request
         .http()

@@ -92,8 +92,10 @@ final class SendActions {
     }
     return lookup
         .thenAccept(
-            descriptor ->
-                senders.forEach(sender -> sender.accept(descriptor.getSettings().getSqs())))
+            descriptor -> {
+              SqsRequest.checkDate(date.toEpochMilli(), descriptor.getMinSendDateMs(), queue);
+              senders.forEach(sender -> sender.accept(descriptor.getSettings().getSqs()));
+            })
         .exceptionally(
             failure -> {
               throw request.getCallOutcome(failure);

@@ -4,10 +4,13 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.proxy.ProtocolCalls;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RequestDate;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.GetQueue;
 import dev.tiller.protocol.wire.QueueEntry;
+import dev.tiller.protocol.wire.RequestStamp;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -80,6 +83,21 @@ record SqsRequest(ApiRequest http, Parameters parameters) {
     return invocationId == null || invocationId.isBlank()
         ? UUID.randomUUID().toString()
         : invocationId;
+  }
+
+  /** Returns what all copies of this request have in common. */
+  RequestStamp.Builder createStamp(long dateMs) {
+    return RequestStamp.newBuilder()
+        .setDateMs(dateMs - dateMs % 1000)
+        .setInvocationHash(chooseInvocationId().hashCode());
+  }
+
+  /** Refuses a request that is dated before {@code minDateMs}. */
+  static void checkDate(long dateMs, long minDateMs, String queue) {
+    Failure late = RequestDate.checkNotBefore(dateMs, minDateMs, System.currentTimeMillis(), queue);
+    if (late != null) {
+      throw new SqsException(SqsError.REQUEST_SUPERSEDED, late.getDetail());
+    }
   }
 
   /** Returns the date of a request that must not have an effect when it is late. */

@@ -36,6 +36,7 @@ import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.ReadState;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.RequestStamp;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.protocol.wire.SessionId;
@@ -276,20 +277,22 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<Duration> renew(String lease, Duration leaseDuration) {
-    return renewLease(lease, leaseDuration, /* mayShorten= */ false);
+    return renewLease(lease, leaseDuration, null);
   }
 
-  /** Does {@link #renew}. With {@code mayShorten}, the deadline can move backwards. */
+  /** Does {@link #renew}. With a {@code stamp}, the deadline can move backwards. */
   public CompletableFuture<Duration> renewLease(
-      String lease, Duration leaseDuration, boolean mayShorten) {
+      String lease, Duration leaseDuration, @Nullable RequestStamp stamp) {
     return ClientCall.catchRefusal(
         () -> {
-          Renew renew =
+          Renew.Builder renew =
               Renew.newBuilder()
                   .setLease(LeaseReference.decodeText(lease).handle())
                   .setLeaseMs(toLeaseMs(leaseDuration))
-                  .setMayShorten(mayShorten)
-                  .build();
+                  .setMayShorten(stamp != null);
+          if (stamp != null) {
+            renew.setStamp(stamp);
+          }
           return ClientCall.start(
               context,
               operation ->
@@ -297,7 +300,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                       operation,
                       renew.getLease().getRouteKey(),
                       List.of(),
-                      () -> submitRenew(operation, renew)));
+                      () -> submitRenew(operation, renew.build())));
         });
   }
 
@@ -337,7 +340,8 @@ public final class DefaultLowLevelClient implements LowLevelClient {
         () -> sendNack(LeaseReference.decodeText(lease).createNack(error).setAction(action)));
   }
 
-  private CompletableFuture<Void> sendNack(Nack.Builder nack) {
+  /** Sends any kind of nack. */
+  public CompletableFuture<Void> sendNack(Nack.Builder nack) {
     return ClientCall.start(
         context,
         operation -> {

@@ -114,6 +114,7 @@ final class AgentRequestHandler {
       // The cache may accept a revoked token, so the answer has only what a send or receive needs.
       QueueDescriptor.Builder descriptor =
           QueueDescriptor.newBuilder().setName(name).setQueueId(queue.getQueue().getQueueId());
+      descriptor.setMinSendDateMs(queue.getMinSendDateMs());
       if (queue.getQueue().getSettings().hasSqs()) {
         descriptor.getSettingsBuilder().setSqs(queue.getQueue().getSettings().getSqs());
       }

@@ -9,6 +9,7 @@ import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RequestHistories;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.IdempotentSends;
@@ -23,6 +24,7 @@ import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueEntry;
 import dev.tiller.protocol.wire.QueuePage;
 import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.protocol.wire.RequestStamp;
 import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
@@ -95,6 +97,9 @@ final class QueueCatalog {
       return createEntry(createQueue(principal, request, ticket)).setCreated(true).build();
     }
     QueueRecord existing = requireQueue(name);
+    if (request.hasPurge()) {
+      return createEntry(recordPurge(existing, request.getPurge())).build();
+    }
     QueueRecord updated = applyChanges(principal, existing, request.getChanges());
     long changeTimeMs = RequestDates.getChangeTimeMs(dateMs, loop.getWallClockMs());
     // An update that confirms the current values must still exclude the earlier requests.
@@ -107,7 +112,7 @@ final class QueueCatalog {
         throw new RefusalException(
             FailureCode.CONFLICT, "queue \"" + name + "\" already exists with other settings");
       }
-      RequestDates.checkChange(existing, dateMs);
+      RequestDates.checkChange(existing, dateMs, loop.getWallClockMs());
       if (QueueTags.countBytes(updated.getTagsList())
           > QueueTags.countBytes(existing.getTagsList())) {
         store.checkGrowth(existing, updated);
@@ -127,6 +132,19 @@ final class QueueCatalog {
     }
     guard.recordSettings(request);
     return createEntry(updated).build();
+  }
+
+  /** Lets only one copy of an SQS purge run. */
+  private QueueRecord recordPurge(QueueRecord queue, RequestStamp stamp) {
+    if (!metadata.hasFeatureLevel(FeatureLevel.V5) || stamp.equals(queue.getPurges().getLast())) {
+      return queue;
+    }
+    RefusalException.throwIfPresent(
+        RequestHistories.checkStamp(queue.getPurges(), stamp, loop.getWallClockMs()));
+    QueueRecord updated =
+        queue.toBuilder().setPurges(RequestHistories.addStamp(queue.getPurges(), stamp)).build();
+    store.putQueue(updated);
+    return updated;
   }
 
   QueueEntry getQueue(Principal principal, String name) {
@@ -183,7 +201,7 @@ final class QueueCatalog {
           FailureCode.CONFLICT,
           "queue \"%s\" is the dead-letter queue of %s".formatted(name, source));
     }
-    RequestDates.checkChange(queue, request.getRequestDateMs());
+    RequestDates.checkChange(queue, request.getRequestDateMs(), loop.getWallClockMs());
     guard.checkQueueDeletion(name, ticket);
     guard.recordCreationOrDeletion(name);
     removeFromIndexes(queue);
@@ -260,6 +278,10 @@ final class QueueCatalog {
         request.getDefaults().toBuilder().mergeFrom(request.getChanges()).build();
     QueueRecord.Builder configured = applyChanges(principal, defaults, changes).toBuilder();
     RequestDates.checkCreation(metadata, request.getName(), request.getRequestDateMs(), nowMs);
+    if (metadata.hasFeatureLevel(FeatureLevel.V5)) {
+      configured.setMinSendDateMs(
+          RequestDates.computeMinSendDateMs(metadata, request.getName(), nowMs));
+    }
     QueueRecord queue = addRecord(configured, request, ticket);
     addToIndexes(queue);
     return queue;

@@ -27,11 +27,24 @@ final class RequestDates {
     return queue.getChangedAtMs() == 0 ? queue.getCreatedAtMs() : queue.getChangedAtMs();
   }
 
-  static void checkChange(QueueRecord queue, long dateMs) {
+  static void checkChange(QueueRecord queue, long dateMs, long nowMs) {
     if (dateMs != 0) {
       RefusalException.throwIfPresent(
-          RequestDate.checkNotBefore(dateMs, getChangedAtMs(queue), queue.getQueue().getName()));
+          RequestDate.checkNotBefore(
+              dateMs, getChangedAtMs(queue), nowMs, queue.getQueue().getName()));
     }
+  }
+
+  /** Returns {@link QueueRecord#getMinSendDateMs} of a queue that is created now. */
+  static long computeMinSendDateMs(ClusterMetadata metadata, String name, long nowMs) {
+    for (MetadataRecord tombstone : metadata.getTombstones().descendingMap().values()) {
+      QueueRecord queue = tombstone.getQueue();
+      if (queue.getQueue().getName().equals(name)) {
+        // A date has whole seconds, and that of the creation must be accepted.
+        return Math.min(queue.getChangedAtMs() + 1000, nowMs);
+      }
+    }
+    return 0;
   }
 
   /** Refuses a name that a late deletion or purge of its previous queue could still reach. */

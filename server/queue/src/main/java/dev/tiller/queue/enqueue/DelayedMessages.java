@@ -13,6 +13,7 @@ import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.ordering.TimerRows;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.rows.TimerRow;
 import dev.tiller.queue.rows.TimerRowOrBuilder;
 import dev.tiller.queue.runtime.RowCodec;
@@ -167,6 +168,35 @@ public final class DelayedMessages {
           timers.start();
           unindexedTimers.startSweeps();
         });
+  }
+
+  /**
+   * Delays a message of an SQS FIFO queue, whose row must be loaded, until the earlier ones are
+   * due. Returns false, and stores nothing, if it has no delay and none of those waits.
+   */
+  public boolean tryAddFifoMessage(MessageView message, TransferRecord extras) {
+    QueueState queue = queues.getQueue(RouteKeys.getQueueId(message.routeKey()));
+    QueueRowOrBuilder counts = queue.getCounts();
+    long lastDueMs = counts.getLastFifoDueMs();
+    boolean mayHavePredecessor =
+        lastDueMs != 0
+            && (counts.hasDelayIndexBuild()
+                || (counts.getDelayIndexRowCount() > 0 && counts.getMinDueMs() <= lastDueMs));
+    if (message.delayMs() == 0 && !mayHavePredecessor) {
+      return false;
+    }
+    // Messages with equal due times join their keys in the order of their numbers.
+    long dueMs = Math.max(computeDueMs(message.delayMs()), mayHavePredecessor ? lastDueMs : 0);
+    queues.editCounts(queue).setLastFifoDueMs(dueMs);
+    growth.recordQuotaUse(
+        Tables.DELAYED_MESSAGE,
+        message.routeKey(),
+        message.key().getLength(),
+        message.content().bytes().getLength(),
+        1);
+    insertMessage(
+        queue, RecordView.mergeExtras(message, extras).build(), dueMs, metadata.allocateNumber());
+    return true;
   }
 
   /** Stores a message whose delay starts now. */

@@ -123,6 +123,11 @@ public final class IdempotentSendHandler {
     /** Refuses all further new messages, so that none overtakes a refused one. */
     private @Nullable Failure overload;
 
+    /** The quota decides once, so that it never stores only a part of a batch. */
+    private boolean isQuotaChecked;
+
+    private @Nullable Failure quotaRefusal;
+
     Execution(Call call, List<MessageView> messages, boolean throttled, Runnable onReleased) {
       this.call = call;
       this.messages = messages;
@@ -205,7 +210,7 @@ public final class IdempotentSendHandler {
         failure = expansion.checkSize();
       }
       if (failure == null) {
-        failure = admission.getQuotas().checkSend(queueId);
+        failure = checkQuota();
       }
       if (failure == null) {
         failure = checkAdmission(index);
@@ -300,6 +305,14 @@ public final class IdempotentSendHandler {
                   .formatted(createdAtMs, windowMs, nowMs));
     }
 
+    private @Nullable Failure checkQuota() {
+      if (!isQuotaChecked) {
+        isQuotaChecked = true;
+        quotaRefusal = admission.getQuotas().checkSend(queueId);
+      }
+      return quotaRefusal;
+    }
+
     /** Admits a queue's consecutive messages of one key together. */
     private @Nullable Failure checkAdmission(int index) {
       long routeKey = messages.get(index).routeKey();
@@ -339,12 +352,18 @@ public final class IdempotentSendHandler {
           .getOriginBuilder()
           .setShardId(receipt.getShardId())
           .setNumber(receipt.getNumber());
-      if (expansion == null) {
-        writer.storeMessage(messages.get(index), extras.build());
-      } else {
+      if (expansion != null) {
         expansion.storeCopies(outboxOwner, index, index + 1, extras.build());
+      } else if (!isFifoMessage(index)
+          || !writer.getDelayedMessages().tryAddFifoMessage(messages.get(index), extras.build())) {
+        writer.storeMessage(messages.get(index), extras.build());
       }
       return receipt;
+    }
+
+    private boolean isFifoMessage(int index) {
+      return getIdempotency(index).getNamespace() == Idempotency.Namespace.SQS_DEDUPLICATION
+          && runtime.catalog.hasFeatureLevel(FeatureLevel.V5);
     }
   }
 

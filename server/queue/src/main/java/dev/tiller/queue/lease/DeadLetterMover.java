@@ -21,8 +21,10 @@ import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.WorkBudget.Reservation;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,9 @@ public final class DeadLetterMover implements ShardComponent {
    */
   private final Set<QueueState> watchedQueues = new LinkedHashSet<>();
 
+  /** For each queue with keys that await a move, the fewest failed attempts among those keys. */
+  private final Map<QueueState, Integer> minAttemptsByQueue = new LinkedHashMap<>();
+
   /** The queues that wait for a sweep. They take turns. */
   private final Set<QueueState> unsweptQueues = new LinkedHashSet<>();
 
@@ -85,19 +90,31 @@ public final class DeadLetterMover implements ShardComponent {
     if (entry.isAwaitingOperator()) {
       return;
     }
-    if (waitingKeys.size() < getMaxWaitingCount() && canMoveKey(entry)) {
+    if (waitingKeys.size() < getMaxWaitingCount() && (canMoveKey(entry) || canUnparkKey(entry))) {
       keys.suspendKey(entry);
       waitingKeys.add(entry);
       timer.scheduleWithin(0);
     } else {
       watchedQueues.add(entry.queue);
+      if (entry.isAwaitingMove()) {
+        minAttemptsByQueue.merge(entry.queue, entry.getFailedAttempts(), Math::min);
+      }
     }
   }
 
-  /** Sweeps the watched queues that have a dead-letter queue. */
+  /** Sweeps the watched queues that have a dead-letter queue, or allow further attempts. */
   @Override
   public void onTick() {
-
+    minAttemptsByQueue
+        .entrySet()
+        .removeIf(
+            watch -> {
+              boolean allowsAttempt = isMoveCancelled(watch.getKey(), watch.getValue());
+              if (allowsAttempt) {
+                unsweptQueues.add(watch.getKey());
+              }
+              return allowsAttempt || runtime.catalog.isDeleted(watch.getKey().queueId);
+            });
     watchedQueues.removeIf(
         queue -> {
           boolean hasTarget = findSourceQueue(queue) != null;
@@ -131,6 +148,9 @@ public final class DeadLetterMover implements ShardComponent {
     while (moveCount < MAX_CONCURRENT_MOVES && !waitingKeys.isEmpty()) {
       KeyEntry entry = waitingKeys.remove();
       if (!canMoveKey(entry)) {
+        if (canUnparkKey(entry)) {
+          editor.unparkKey(entry);
+        }
         keys.resumeKey(entry);
         continue;
       }
@@ -143,6 +163,20 @@ public final class DeadLetterMover implements ShardComponent {
                 entry, 0, count, messages -> moveMessage(entry, messages, reservation));
           });
     }
+  }
+
+  private boolean canUnparkKey(KeyEntry entry) {
+    return entry.isAwaitingMove() && isMoveCancelled(entry.queue, entry.getFailedAttempts());
+  }
+
+  /** Returns whether a queue has lost its dead-letter queue, and allows a further attempt. */
+  private boolean isMoveCancelled(QueueState source, int failedAttempts) {
+    QueueDescriptor queue = runtime.catalog.findQueue(source.queueId);
+    if (queue == null || queue.getSettings().getDeadLetterQueueId() != 0) {
+      return false;
+    }
+    int maxAttempts = queue.getSettings().getMaxAttempts();
+    return maxAttempts == 0 || maxAttempts > failedAttempts;
   }
 
   /** Returns whether a key is parked, and its queue has a dead-letter queue with room for it. */

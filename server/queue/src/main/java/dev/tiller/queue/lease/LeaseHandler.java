@@ -79,6 +79,13 @@ public final class LeaseHandler {
         LeaseView.copyOf(renew.getLease()),
         false,
         (entry, lease) -> {
+          Failure late =
+              renew.hasStamp()
+                  ? leases.admitVisibilityChange(entry, lease, renew.getStamp())
+                  : null;
+          if (late != null) {
+            return Response.newBuilder().setFailure(late);
+          }
           int remainingMs =
               leases.renewLease(entry, lease, renew.getLeaseMs(), renew.getMayShorten());
           return Response.newBuilder()
@@ -131,6 +138,11 @@ public final class LeaseHandler {
           FailureCode.SEQUENCE_GAP,
           "index is %d but the run's first uncommitted message has index %d"
               .formatted(index, lease.getCommittedCount()));
+    }
+    Failure late =
+        nack.hasStamp() ? leases.admitVisibilityChange(entry, lease, nack.getStamp()) : null;
+    if (late != null) {
+      return Response.newBuilder().setFailure(late);
     }
     if (nack.getUnattempted()) {
       leases.revokeLease(entry);

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RequestHistories;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
@@ -12,6 +14,8 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.protocol.wire.RequestHistory;
+import dev.tiller.protocol.wire.RequestStamp;
 import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -282,7 +286,11 @@ public final class LeaseTable {
     if (action == Nack.Action.DEAD_LETTER
         || action == Nack.Action.PARK
         || (settings.getMaxAttempts() > 0 && attemptCount >= settings.getMaxAttempts())) {
-      editor.parkKey(entry, action == Nack.Action.PARK);
+      boolean awaitsMove =
+          action == Nack.Action.RETRY
+              && settings.getDeadLetterQueueId() != 0
+              && runtime.catalog.hasFeatureLevel(FeatureLevel.V5);
+      editor.parkKey(entry, action == Nack.Action.PARK, awaitsMove);
       return;
     }
     long backoffMs =
@@ -312,6 +320,20 @@ public final class LeaseTable {
       editor.setLeaseDeadline(entry, deadlineMs);
     }
     return (int) Math.max(0, lease.getDeadlineMs() - nowMs);
+  }
+
+  /** Records an SQS request's change of a lease, or returns the refusal of a late one. */
+  @Nullable Failure admitVisibilityChange(KeyEntry entry, Lease lease, RequestStamp stamp) {
+    if (!runtime.catalog.hasFeatureLevel(FeatureLevel.V5)) {
+      return null;
+    }
+    RequestHistory changes = lease.getVisibilityChanges();
+    // The consumer's clock may have any skew, so the shard's cannot outvote it.
+    Failure failure = RequestHistories.checkStamp(changes, stamp, Long.MAX_VALUE);
+    if (failure == null) {
+      editor.setVisibilityChanges(entry, RequestHistories.addStamp(changes, stamp));
+    }
+    return failure;
   }
 
   /** This shard may share the secret of such a handle's shard, but knows none of its leaders. */

@@ -8,6 +8,7 @@ import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.MessageOrigin;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.RequestHistory;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.rows.QueueRow;
@@ -180,6 +181,12 @@ public final class KeyEditor {
     keys.markDirty(entry);
   }
 
+  /** Sets {@link Lease#getVisibilityChanges} of the key's lease. */
+  public void setVisibilityChanges(KeyEntry entry, RequestHistory changes) {
+    requireNonNull(entry.lease).visibilityChanges = changes;
+    keys.markDirty(entry);
+  }
+
   /** Sets {@link Lease#isAwaitingStart} of the key's lease. */
   public void setAwaitingStart(KeyEntry entry, boolean awaitingStart) {
     requireNonNull(entry.lease).awaitingStart = awaitingStart;
@@ -246,7 +253,8 @@ public final class KeyEditor {
   }
 
   /** Keeps the key out of delivery until its first message is retried or removed. */
-  public void parkKey(KeyEntry entry, boolean awaitingOperator) {
+  public void parkKey(KeyEntry entry, boolean awaitingOperator, boolean awaitingMove) {
+    entry.awaitingMove = awaitingMove;
     entry.awaitingOperator = awaitingOperator;
     entry.parked = true;
     QueueRow.Builder counts = editCounts(entry);
@@ -265,8 +273,8 @@ public final class KeyEditor {
     }
   }
 
-  /** Forgets the failed attempts of the first message, and ends its backoff or parking. */
-  public void clearFailures(KeyEntry entry) {
+  /** Makes a parked key deliverable, and keeps the failed attempts of its first message. */
+  public void unparkKey(KeyEntry entry) {
     QueueRow.Builder counts = editCounts(entry);
     if (entry.parked) {
       counts.setParkedKeyCount(counts.getParkedKeyCount() - 1);
@@ -274,6 +282,12 @@ public final class KeyEditor {
     }
     entry.parked = false;
     entry.awaitingOperator = false;
+    entry.awaitingMove = false;
+  }
+
+  /** Forgets the failed attempts of the first message, and ends its backoff or parking. */
+  public void clearFailures(KeyEntry entry) {
+    unparkKey(entry);
     entry.failedAttempts = 0;
     entry.nacked = false;
     entry.failureNumber = 0;

@@ -51,6 +51,7 @@ public final class KeyEntry {
   long retryAtMs;
   boolean parked;
   boolean awaitingOperator;
+  boolean awaitingMove;
   boolean hasBodyRows;
   boolean hasStuckKeyRow;
   boolean hasTimers;
@@ -185,6 +186,11 @@ public final class KeyEntry {
     return awaitingOperator;
   }
 
+  /** Returns whether max_attempts has parked the key for a move to the dead-letter queue. */
+  public boolean isAwaitingMove() {
+    return awaitingMove;
+  }
+
   public boolean isParked() {
     return parked;
   }
@@ -303,6 +309,7 @@ public final class KeyEntry {
     retryAtMs = row.getRetryAtMs();
     parked = row.getParked();
     awaitingOperator = row.getAwaitingOperator();
+    awaitingMove = row.getAwaitingMove();
     hasBodyRows = row.getHasBodyRows();
     hasStuckKeyRow = row.getHasStuckKeyRow();
     hasTimers = row.getHasTimers();

@@ -1,6 +1,7 @@
 package dev.tiller.queue.ordering;
 
 import com.google.common.primitives.Longs;
+import dev.tiller.protocol.wire.RequestHistory;
 import dev.tiller.queue.rows.LeaseRow;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class Lease {
   boolean awaitingStart;
   boolean commitRefused;
   private int grantedDurationMs;
+  @Nullable RequestHistory visibilityChanges;
 
   // The neighbours in the worker's list, which {@link WorkerLeaseIndex} maintains.
   @Nullable KeyEntry previousOfWorker;
@@ -73,6 +75,7 @@ public final class Lease {
     stateChanged = committedCount > 0 && !row.getStateUnchanged();
     awaitingStart = row.getAwaitingStart();
     commitRefused = row.getCommitRefused();
+    visibilityChanges = row.hasVisibilityChanges() ? row.getVisibilityChanges() : null;
     if (row.getGrantedDurationMs() != 0) {
       grantedDurationMs = row.getGrantedDurationMs();
     }
@@ -90,6 +93,11 @@ public final class Lease {
 
   public long getDeadlineMs() {
     return deadlineMs;
+  }
+
+  /** Returns the last changes of the deadline through the SQS API. */
+  public RequestHistory getVisibilityChanges() {
+    return visibilityChanges == null ? RequestHistory.getDefaultInstance() : visibilityChanges;
   }
 
   public int getGrantedDurationMs() {

@@ -100,6 +100,7 @@ public final class QueueTable {
             .setMessageCount(Math.round(keyMessageCount * fraction) + tailCount)
             .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
             .setMinStoredAtMs(counts.getMinStoredAtMs())
+            .setLastFifoDueMs(counts.getLastFifoDueMs())
             .setHasStates(counts.getHasStates())
             .setHasIdleStates(counts.getHasIdleStates())
             .setHasDeadLetters(counts.getHasDeadLetters())

@@ -50,6 +50,7 @@ final class RowEncoder {
     writeFlag(KeyRow.HAS_BODY_ROWS_FIELD_NUMBER, entry.hasBodyRows);
     writeFlag(KeyRow.HAS_STUCK_KEY_ROW_FIELD_NUMBER, entry.hasStuckKeyRow);
     writeFlag(KeyRow.AWAITING_OPERATOR_FIELD_NUMBER, entry.awaitingOperator);
+    writeFlag(KeyRow.AWAITING_MOVE_FIELD_NUMBER, entry.awaitingMove);
     writeUnsigned(KeyRow.FAILURE_NUMBER_FIELD_NUMBER, entry.failureNumber);
     writeFlag(KeyRow.HAS_TIMERS_FIELD_NUMBER, entry.hasTimers);
     writeText(KeyRow.HEAD_TIMER_NAME_FIELD_NUMBER, entry.headTimerName);
@@ -74,6 +75,7 @@ final class RowEncoder {
     writeUnsigned(QueueRow.DELAY_INDEX_ROW_COUNT_FIELD_NUMBER, row.getDelayIndexRowCount());
     writeFlag(QueueRow.DELAY_INDEX_NEEDS_TRIM_FIELD_NUMBER, row.getDelayIndexNeedsTrim());
     writeUnsigned(QueueRow.MIN_DUE_MS_FIELD_NUMBER, row.getMinDueMs());
+    writeUnsigned(QueueRow.LAST_FIFO_DUE_MS_FIELD_NUMBER, row.getLastFifoDueMs());
     writeUnsigned(QueueRow.UNINDEXED_TIMER_COUNT_FIELD_NUMBER, row.getUnindexedTimerCount());
     writeUnsigned(QueueRow.MIN_UNINDEXED_DUE_MS_FIELD_NUMBER, row.getMinUnindexedDueMs());
     writeUnsigned(QueueRow.TIMER_INDEX_END_NUMBER_FIELD_NUMBER, row.getTimerIndexEndNumber());
@@ -128,6 +130,9 @@ final class RowEncoder {
         LeaseRow.SUBSCRIPTION_SEQUENCE_FIELD_NUMBER,
         Integer.toUnsignedLong(lease.subscriptionSequence));
     writeText(LeaseRow.PRINCIPAL_NAME_FIELD_NUMBER, lease.principalName);
+    if (lease.visibilityChanges != null) {
+      writeBytes(LeaseRow.VISIBILITY_CHANGES_FIELD_NUMBER, lease.visibilityChanges.toByteArray());
+    }
   }
 
   private void writePartitionRow(TailPartition partition) {
