@@ -6,13 +6,16 @@ import static java.util.Objects.requireNonNull;
 import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.Transaction;
 import dev.tiller.client.Worker;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.OptionalLong;
 import java.util.Properties;
 
 /**
@@ -22,6 +25,10 @@ import java.util.Properties;
  * <p>The database is outside Tiller's commit, so the handler can run twice for a message, even at
  * the same time. The message ID makes a repeated write do nothing, and the fencing token stops a
  * worker that continues after its lease has passed to another.
+ *
+ * <p>The key's state in Tiller has the account's last payment and balance. If the database lacks
+ * that payment, it was rolled back, and the key is parked until an operator has corrected the
+ * balance.
  *
  * <p>Usage: {@code LedgerWriter BOOTSTRAP JDBC_URL}.
  */
@@ -38,6 +45,9 @@ public final class LedgerWriter {
   private static final String ADD_AMOUNT =
       "UPDATE accounts SET balance = balance + ? WHERE account = ?";
 
+  private static final String READ_BALANCE =
+      "SELECT balance FROM accounts JOIN applied_messages USING (account) WHERE account = ? AND message_id = ?";
+
   private LedgerWriter() {}
 
   public static void main(String[] arguments) throws InterruptedException {
@@ -46,17 +56,36 @@ public final class LedgerWriter {
             client
                 .newWorker("payments")
                 .concurrency(4)
-                .start((message, transaction) -> applyPayment(arguments[1], message))) {
+                .start(
+                    (message, transaction) -> handlePayment(arguments[1], message, transaction))) {
       Thread.currentThread().join();
     }
   }
 
-  /** Repeats the transaction after a lock timeout, so that a long lock uses up no attempts. */
-  static void applyPayment(String jdbcUrl, ReceivedMessage payment) throws SQLException {
+  private static void handlePayment(
+      String jdbcUrl, ReceivedMessage payment, Transaction transaction) throws SQLException {
+    byte[] state = transaction.getState();
+    String[] idAndBalance = (state == null ? " 0" : new String(state, UTF_8)).split(" ", 2);
+    OptionalLong balance = applyPayment(jdbcUrl, payment, idAndBalance[0]);
+    if (balance.isPresent()) {
+      transaction.setState((payment.messageId() + " " + balance.getAsLong()).getBytes(UTF_8));
+    } else {
+      transaction.park(
+          "the database has lost payment %s, after which the balance was %s"
+              .formatted(idAndBalance[0], idAndBalance[1]));
+    }
+  }
+
+  /**
+   * Returns the new balance, or nothing if the database lacks the payment {@code previousId}, which
+   * is empty at first. It repeats the transaction after a lock timeout, so that a long lock uses up
+   * no attempts.
+   */
+  static OptionalLong applyPayment(String jdbcUrl, ReceivedMessage payment, String previousId)
+      throws SQLException {
     while (true) {
       try {
-        applyPaymentOnce(jdbcUrl, payment);
-        return;
+        return applyPaymentOnce(jdbcUrl, payment, previousId);
       } catch (SQLException failure) {
         if (!LOCK_TIMEOUT_SQL_STATE.equals(failure.getSQLState())) {
           throw failure;
@@ -66,8 +95,8 @@ public final class LedgerWriter {
   }
 
   /** A real service takes the connection from a pool. Closing it rolls back an open transaction. */
-  private static void applyPaymentOnce(String jdbcUrl, ReceivedMessage payment)
-      throws SQLException {
+  private static OptionalLong applyPaymentOnce(
+      String jdbcUrl, ReceivedMessage payment, String previousId) throws SQLException {
     String account = requireNonNull(payment.key(), "a payment needs a key");
     long amount = Long.parseLong(new String(payment.body(), UTF_8));
     try (Connection database = connectDatabase(jdbcUrl)) {
@@ -85,10 +114,27 @@ public final class LedgerWriter {
       if (executeUpdate(database, ADVANCE_FENCING_TOKEN, account, payment.fencingToken()) == 0) {
         throw new IllegalStateException("fencing token " + payment.fencingToken() + " is stale");
       }
+      if (!previousId.isEmpty() && readBalance(database, account, previousId).isEmpty()) {
+        return OptionalLong.empty();
+      }
       if (executeUpdate(database, RECORD_MESSAGE, account, payment.messageId()) == 1) {
         executeUpdate(database, ADD_AMOUNT, amount, account);
       }
+      OptionalLong balance = readBalance(database, account, payment.messageId());
       database.commit();
+      return balance;
+    }
+  }
+
+  /** Returns the account's balance if it includes the payment {@code messageId}. */
+  private static OptionalLong readBalance(Connection database, String account, String messageId)
+      throws SQLException {
+    try (PreparedStatement statement = database.prepareStatement(READ_BALANCE)) {
+      statement.setString(1, account);
+      statement.setString(2, messageId);
+      try (ResultSet rows = statement.executeQuery()) {
+        return rows.next() ? OptionalLong.of(rows.getLong(1)) : OptionalLong.empty();
+      }
     }
   }
 

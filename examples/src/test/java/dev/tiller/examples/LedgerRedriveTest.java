@@ -50,7 +50,7 @@ class LedgerRedriveTest {
               .receive(QUEUE, options.withLeaseDuration(Duration.ofMillis(500)))
               .join()
               .get(0);
-      LedgerWriter.applyPayment(postgres.getJdbcUrl(), first);
+      LedgerWriter.applyPayment(postgres.getJdbcUrl(), first, "");
       Delivery second = operations.receive(QUEUE, options).join().get(0);
       operations.nack(second.lease(), null, "the database is unreachable").join();
       await()
@@ -59,7 +59,7 @@ class LedgerRedriveTest {
 
       messages.redriveMessages(DEAD_LETTER_QUEUE, null, 1, count -> {}).join();
       LedgerWriter.applyPayment(
-          postgres.getJdbcUrl(), operations.receive(QUEUE, options).join().get(0));
+          postgres.getJdbcUrl(), operations.receive(QUEUE, options).join().get(0), "");
 
       assertThat(postgres.queryNumber("SELECT balance FROM accounts")).isEqualTo(70);
     }

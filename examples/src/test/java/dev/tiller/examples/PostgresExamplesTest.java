@@ -91,7 +91,7 @@ class PostgresExamplesTest {
                 .newWorker(QUEUE)
                 .start(
                     (payment, transaction) ->
-                        LedgerWriter.applyPayment(postgres.getJdbcUrl(), payment))) {
+                        LedgerWriter.applyPayment(postgres.getJdbcUrl(), payment, ""))) {
       postgres.awaitNumber("SELECT sum(balance) FROM accounts WHERE account = 'paused'", 7);
     }
   }
@@ -103,9 +103,9 @@ class PostgresExamplesTest {
     ReceiveOptions options = ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT);
     Delivery expired = operations.receive(QUEUE, options).join().get(0);
     LedgerWriter.applyPayment(
-        postgres.getJdbcUrl(), operations.receive(QUEUE, options).join().get(0));
+        postgres.getJdbcUrl(), operations.receive(QUEUE, options).join().get(0), "");
 
-    assertThatThrownBy(() -> LedgerWriter.applyPayment(postgres.getJdbcUrl(), expired))
+    assertThatThrownBy(() -> LedgerWriter.applyPayment(postgres.getJdbcUrl(), expired, ""))
         .hasMessageContaining("is stale");
     assertThat(postgres.queryNumber("SELECT balance FROM accounts WHERE account = 'fenced'"))
         .isEqualTo(7);
@@ -123,7 +123,8 @@ class PostgresExamplesTest {
 
     LedgerWriter.applyPayment(
         postgres.getJdbcUrl(),
-        broker.getClient().getLowLevelClient().receive(QUEUE, options).join().get(0));
+        broker.getClient().getLowLevelClient().receive(QUEUE, options).join().get(0),
+        "");
 
     postgres.assertDurableWrites();
   }

@@ -1,0 +1,62 @@
+package dev.tiller.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.client.Producer;
+import dev.tiller.client.admin.KeyInfo;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QueueStats;
+import dev.tiller.junit.EmbeddedBroker;
+import dev.tiller.junit.TillerExtension;
+import dev.tiller.localcluster.ChildProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(TillerExtension.class)
+class LedgerRollbackTest {
+  private static final String QUEUE = "payments";
+
+  @Test
+  void accountWhosePaymentsTheDatabaseHasLostIsParkedUntilItIsRepaired(EmbeddedBroker broker)
+      throws IOException, SQLException {
+    broker.getClient().getAdminClient().createQueue(QUEUE, QueueOptions.DEFAULT).join();
+    MessageAdmin messages = broker.getClient().getAdminClient().getMessageAdmin();
+    try (PostgresServer postgres = new PostgresServer();
+        Producer producer = broker.getClient().openProducer()) {
+      postgres.executeSql(Files.readString(Path.of("sql/ledger.sql")));
+      try (ChildProcess writer = postgres.startExample(LedgerWriter.class, broker)) {
+        producer.send(QUEUE, "account", "70".getBytes(UTF_8)).join();
+        awaitStats(messages, stats -> stats.committedTotal() == 1);
+        postgres.executeSql(
+            "CREATE TABLE lost AS TABLE applied_messages; TRUNCATE accounts, applied_messages");
+
+        producer.send(QUEUE, "account", "5".getBytes(UTF_8)).join();
+
+        awaitStats(messages, stats -> stats.parkedKeys() + stats.committedTotal() == 2);
+        assertThat(postgres.queryNumber("SELECT count(*) FROM accounts")).isZero();
+        KeyInfo key = messages.listKeyPage(QUEUE, true, null, 1).join().items().get(0);
+        assertThat(key.lastError()).contains("balance was 70");
+
+        postgres.executeSql(
+            "INSERT INTO accounts VALUES ('account', 70, 0); INSERT INTO applied_messages TABLE lost");
+        messages.retryHead(key.headReference()).join();
+        postgres.awaitNumber("SELECT balance FROM accounts", 75);
+      }
+    }
+  }
+
+  private static void awaitStats(MessageAdmin messages, Predicate<QueueStats> predicate) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> messages.getQueueStats(QUEUE).join(), predicate);
+  }
+}
