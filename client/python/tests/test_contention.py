@@ -23,6 +23,7 @@ def handle_message(message, transaction):
     while True:
         pass
 
+sys.frozen = sys.argv[3] == "True"
 client = tiller.Client(sys.argv[1])
 client.start_worker("queue", handle_message, concurrency={HANDLER_COUNT})
 sys.stdin.read()
@@ -42,9 +43,12 @@ class ContentionTest(unittest.TestCase):
             self.renewal_times.append(time.monotonic())
         return self.broker.create_reply(request)
 
-    def start_worker(self, lease_ms: int, barrier_size: int) -> subprocess.Popen[bytes]:
+    def start_worker(
+        self, lease_ms: int, barrier_size: int, is_frozen: bool = False
+    ) -> subprocess.Popen[bytes]:
         self.broker.deliver_keys(*map(str, range(HANDLER_COUNT)), lease_ms=lease_ms)
         command = [sys.executable, "-B", "-c", WORKER_SCRIPT, self.broker.url, str(barrier_size)]
+        command.append(str(is_frozen))
         pipe = subprocess.PIPE
         process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe)
         self.enterContext(process)
@@ -60,8 +64,8 @@ class ContentionTest(unittest.TestCase):
         started_count = len(process.communicate()[0])
         self.assertIn(started_count, range(4, 25))
 
-    def start_busy_worker(self) -> subprocess.Popen[bytes]:
-        process = self.start_worker(lease_ms=600, barrier_size=HANDLER_COUNT)
+    def start_busy_worker(self, is_frozen: bool = False) -> subprocess.Popen[bytes]:
+        process = self.start_worker(lease_ms=600, barrier_size=HANDLER_COUNT, is_frozen=is_frozen)
         assert process.stdout
         process.stdout.read(HANDLER_COUNT)
         return process
@@ -70,7 +74,14 @@ class ContentionTest(unittest.TestCase):
         wait_until(lambda: time.monotonic() - self.renewal_times[-1] > 2)
 
     def test_handlers_that_become_busy_together_keep_short_leases(self) -> None:
-        self.start_busy_worker()
+        self.check_short_leases(is_frozen=False)
+
+    @unittest.expectedFailure
+    def test_busy_handlers_keep_short_leases_without_a_renewal_process(self) -> None:
+        self.check_short_leases(is_frozen=True)
+
+    def check_short_leases(self, is_frozen: bool) -> None:
+        self.start_busy_worker(is_frozen)
 
         start_time = time.monotonic()
         time.sleep(5)

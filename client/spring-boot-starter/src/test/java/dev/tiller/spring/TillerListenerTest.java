@@ -36,6 +36,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.interceptor.AsyncExecutionInterceptor;
@@ -110,6 +111,19 @@ class TillerListenerTest {
                 return invocation.proceed();
               });
       return (Target) factory.getProxy();
+    }
+  }
+
+  static class DeclaredAsInterface {
+    static class Target implements Runnable {
+      @Override
+      @TillerListener("${queue}")
+      public void run() {}
+    }
+
+    @Bean
+    Runnable createTarget() {
+      return new Target();
     }
   }
 
@@ -288,6 +302,14 @@ class TillerListenerTest {
           .map(StoredMessage::body)
           .containsExactly(new byte[] {3});
       assertThat(broker.getClient().getLowLevelClient().readState(queue, "k").join()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Only creating a lazy bean shows the class behind its declared interface")
+  void lazyListenerThatIsDeclaredAsAnInterfaceStarts() {
+    try (ConfigurableApplicationContext context = startApplication(DeclaredAsInterface.class)) {
+      assertThat(context.getBean(TillerListeners.class).getWorkers()).hasSize(1);
     }
   }
 
