@@ -16,6 +16,8 @@ import dev.tiller.protocol.wire.QueueEntry;
 import dev.tiller.protocol.wire.QueueSettings;
 import dev.tiller.protocol.wire.SqsSettings;
 import dev.tiller.protocol.wire.Tag;
+import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
 import org.junit.jupiter.api.Test;
 
 class SqsCatalogTest {
@@ -155,6 +157,26 @@ class SqsCatalogTest {
         .singleElement()
         .returns(2L, MoveTask::getRunnerId)
         .returns("first", MoveTask::getCursor);
+  }
+
+  @Test
+  void moveTaskDoesNotNameAQueueOnWhichTheReaderHasNoRight() {
+    cluster.createQueue("q");
+    cluster.executeRequest(
+        createTaskChange(Action.START, createTask(1, 1).setTargetQueue("hidden")));
+    cluster.executeRequest(
+        createTaskChange(
+            Action.REPORT,
+            createTask(1, 1).setStatus(Status.FAILED).setFailureReason("hidden is full")));
+    TestPrincipal reader = new TestPrincipal("reader", false, (right, queue) -> queue.equals("q"));
+
+    RecordingCall call =
+        cluster.startControllerCall(
+            ControllerRequest.newBuilder().setGetQueue(GetQueue.newBuilder().setName("q")), reader);
+    cluster.loop.advanceMs(1000);
+
+    assertThat(call.getFinalResponse().toString()).contains("FAILED").doesNotContain("hidden");
+    assertThat(getQueue().getMoveTasks(0).getTargetQueue()).isEqualTo("hidden");
   }
 
   private Failure getFailure(ControllerRequest.Builder request) {

@@ -38,6 +38,21 @@ class SqsSemanticsTest {
     assertThat(sendBatch(10)).allMatch(IdempotentResult::hasFailure);
   }
 
+  @Test
+  void retryOfAFifoSendIsADuplicateAfterTheDeduplicationWindow() {
+    OutgoingMessage.Builder entry = createEntry("1");
+    Idempotency.Builder idempotency = entry.getOptionsBuilder().getIdempotencyBuilder();
+    idempotency.setExactWindowMs(1000).setInvocationHash(7);
+    cluster.sendIdempotent(entry);
+    cluster.loop.advanceMs(3000);
+
+    cluster.sendIdempotent(entry.setBody(ByteString.copyFromUtf8("retry")));
+    idempotency.setInvocationHash(8);
+    cluster.sendIdempotent(entry.setBody(ByteString.copyFromUtf8("2")));
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 10).drainMessages()).containsExactly("1", "2");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1000})
   void fifoMessageStaysBehindOneWithALongerDelay(int delayMs) {

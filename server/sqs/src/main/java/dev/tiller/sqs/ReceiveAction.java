@@ -29,8 +29,10 @@ final class ReceiveAction {
   private static final String SOURCE_HEADER = "tiller-source-queue";
 
   /** With them, a dead letter could exceed the number of attributes that a send may have. */
+  private static final String ATTEMPTS_HEADER = "tiller-attempts";
+
   private static final Set<String> DEAD_LETTER_HEADERS =
-      Set.of(SOURCE_HEADER, "tiller-attempts", "tiller-error");
+      Set.of(SOURCE_HEADER, ATTEMPTS_HEADER, "tiller-error");
 
   private static final Set<String> SYSTEM_NAMES =
       Set.of(
@@ -153,11 +155,21 @@ final class ReceiveAction {
     return false;
   }
 
+  /** Returns a dead letter's attempts in its source queue. A sender can set any header. */
+  private static long countEarlierReceives(Map<String, String> headers) {
+    String count = headers.get(ATTEMPTS_HEADER);
+    return count != null && headers.containsKey(SOURCE_HEADER) && count.matches("[0-9]{1,9}")
+        ? Long.parseLong(count)
+        : 0;
+  }
+
   private Map<String, String> selectSystemAttributes(
       Delivery delivery, Map<String, String> headers) {
     Map<String, String> values = new LinkedHashMap<>();
     values.put("SentTimestamp", Long.toString(delivery.storedAt().toEpochMilli()));
-    values.put("ApproximateReceiveCount", Integer.toString(delivery.attempt()));
+    values.put(
+        "ApproximateReceiveCount",
+        Long.toString(delivery.attempt() + countEarlierReceives(headers)));
     values.put("MessageGroupId", delivery.key());
     values.put("AWSTraceHeader", headers.get(SendEntry.TRACE_HEADER));
     if (QueueNames.isFifo(queue)) {

@@ -11,6 +11,7 @@ import dev.tiller.client.proxy.spi.IdempotentMessage.Namespace;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.SqsSettings;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -112,9 +113,16 @@ final class SendEntry {
             date,
             Namespace.SQS_BATCH_INVOCATION,
             INVOCATION_WINDOW,
-            entryIndex)
+            entryIndex,
+            0)
         : new IdempotentMessage(
-            delayed, deduplicationKey, date, Namespace.SQS_DEDUPLICATION, DEDUPLICATION_WINDOW, 0);
+            delayed,
+            deduplicationKey,
+            date,
+            Namespace.SQS_DEDUPLICATION,
+            DEDUPLICATION_WINDOW,
+            0,
+            ByteBuffer.wrap(Base64.getDecoder().decode(invocationKey)).getLong());
   }
 
   /** Call it once. */

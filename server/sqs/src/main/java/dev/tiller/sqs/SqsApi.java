@@ -6,6 +6,7 @@ import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.protocol.FeatureLevel;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -25,9 +26,12 @@ public final class SqsApi {
     moveTasks = new MoveTaskActions(api);
   }
 
-  /** Adds {@code POST /}. */
+  /** Adds {@code POST /}, and the same at each queue's URL, to which the SDK for Ruby posts. */
   public static void addRoutes(ApiRouter api) {
-    api.addForeignRoute(HttpMethod.POST, "/", new SqsProtocol(), new SqsApi(api)::startAction);
+    SqsApi sqs = new SqsApi(api);
+    for (String path : List.of("/", QueueNames.formatUrl("", ":queue"))) {
+      api.addForeignRoute(HttpMethod.POST, path, new SqsProtocol(), sqs::startAction);
+    }
   }
 
   private CompletableFuture<?> startAction(ApiRequest http) throws IOException {

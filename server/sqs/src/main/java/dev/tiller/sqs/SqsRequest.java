@@ -80,6 +80,10 @@ record SqsRequest(ApiRequest http, Parameters parameters) {
   /** Returns the ID that an SDK gives all attempts of one call, or else a random one. */
   String chooseInvocationId() {
     String invocationId = http.findHeader("amz-sdk-invocation-id");
+    if (invocationId == null) {
+      // The SDK for PHP has this name.
+      invocationId = http.findHeader("aws-sdk-invocation-id");
+    }
     return invocationId == null || invocationId.isBlank()
         ? UUID.randomUUID().toString()
         : invocationId;

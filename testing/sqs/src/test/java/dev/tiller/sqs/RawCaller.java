@@ -38,9 +38,12 @@ final class RawCaller {
 
   /** {@code body} has single quotation marks. {@code headers} alternates names and values. */
   static Reply callAction(String action, String body, String... headers) {
+    return callActionAt(TestBrokers.getSharedEndpoint() + "/", action, body, headers);
+  }
+
+  static Reply callActionAt(String url, String action, String body, String... headers) {
     HttpRequest.Builder request =
-        createPost(TestBrokers.getSharedEndpoint() + "/", body)
-            .header("X-Amz-Target", "AmazonSQS." + action);
+        createPost(url, body).header("X-Amz-Target", "AmazonSQS." + action);
     return sendRequest(headers.length == 0 ? request : request.headers(headers));
   }
 

@@ -110,6 +110,7 @@ public final class IdempotentSender {
         Idempotency.newBuilder()
             .setKey(ByteString.copyFromUtf8(key))
             .setCreatedAtMs(createdAtMs)
+            .setInvocationHash(message.invocationHash())
             .setEntryIndex(message.entryIndex())
             .setNamespace(Idempotency.Namespace.valueOf(message.namespace().name()))
             .setExactWindowMs(

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     longer, and until then a repeat is a duplicate whatever its content. At most a day.
  * @param entryIndex distinguishes the messages of {@link Namespace#SQS_BATCH_INVOCATION} that have
  *     one key, and is otherwise 0
+ * @param invocationHash unless 0, a repeat with this hash is a duplicate after {@code exactWindow}
+ *     too
  */
 public record IdempotentMessage(
     Message message,
@@ -20,7 +22,8 @@ public record IdempotentMessage(
     @Nullable Instant createdAt,
     Namespace namespace,
     Duration exactWindow,
-    int entryIndex) {
+    int entryIndex,
+    long invocationHash) {
   /** Who has chosen the key. Equal keys in different namespaces are unrelated. */
   public enum Namespace {
     APPLICATION,
@@ -30,6 +33,6 @@ public record IdempotentMessage(
 
   /** Creates a message with an application's key. */
   public IdempotentMessage(Message message, String idempotencyKey, @Nullable Instant createdAt) {
-    this(message, idempotencyKey, createdAt, Namespace.APPLICATION, Duration.ZERO, 0);
+    this(message, idempotencyKey, createdAt, Namespace.APPLICATION, Duration.ZERO, 0, 0);
   }
 }

@@ -6,6 +6,7 @@ import dev.tiller.protocol.wire.ChangeMoveTask;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.MoveTask;
 import dev.tiller.protocol.wire.MoveTask.Status;
+import dev.tiller.shard.Principal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,6 +34,17 @@ final class MoveTasks {
                         .build()
                     : task)
         .toList();
+  }
+
+  /** Omits a target on which {@code reader} has no right, and a reason that may name one. */
+  static MoveTask redactTask(MoveTask task, Principal reader, String source) {
+    if (!task.getTargetQueue().isEmpty() && !reader.canSeeQueue(task.getTargetQueue())) {
+      return task.toBuilder().clearTargetQueue().clearFailureReason().build();
+    }
+    // A consumer sees the queues in which the messages failed.
+    return reader.hasRight(Principal.Right.CONSUME, source)
+        ? task
+        : task.toBuilder().clearFailureReason().build();
   }
 
   /** Returns the tasks after {@code request}, or throws its refusal. */

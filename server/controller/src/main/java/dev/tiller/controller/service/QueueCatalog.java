@@ -35,10 +35,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, changes, deletes and lists queues. Owned by the shard's loop. */
 final class QueueCatalog {
@@ -149,7 +151,7 @@ final class QueueCatalog {
 
   QueueEntry getQueue(Principal principal, String name) {
     RequestChecks.requireAnyRight(principal, name);
-    return createFullEntry(requireQueue(name));
+    return createFullEntry(principal, requireQueue(name), null);
   }
 
   QueueEntry changeMoveTask(Principal principal, ChangeMoveTask request, Ticket ticket) {
@@ -168,7 +170,12 @@ final class QueueCatalog {
       }
       store.putQueue(updated);
     }
-    return createFullEntry(updated);
+    return createFullEntry(
+        principal,
+        updated,
+        request.getAction() == ChangeMoveTask.Action.CANCEL
+            ? null
+            : request.getTask().getRunnerId());
   }
 
   void deleteQueue(Principal principal, DeleteQueue request, Ticket ticket) {
@@ -464,10 +471,19 @@ final class QueueCatalog {
         .setShardCount(metadata.countShards(queue.getQueueId()));
   }
 
-  private QueueEntry createFullEntry(QueueRecord record) {
+  /** {@code runnerId} is that of the caller's own task, whose target it needs, or null. */
+  private QueueEntry createFullEntry(
+      Principal principal, QueueRecord record, @Nullable Long runnerId) {
     return createEntry(record)
         .addAllTags(record.getTagsList())
-        .addAllMoveTasks(MoveTasks.expireTasks(record.getMoveTasksList(), loop.getWallClockMs()))
+        .addAllMoveTasks(
+            MoveTasks.expireTasks(record.getMoveTasksList(), loop.getWallClockMs()).stream()
+                .map(
+                    task ->
+                        Objects.equals(runnerId, task.getRunnerId())
+                            ? task
+                            : MoveTasks.redactTask(task, principal, record.getQueue().getName()))
+                .toList())
         .build();
   }
 

@@ -196,7 +196,11 @@ public final class IdempotentSendHandler {
       Idempotency idempotency = getIdempotency(index);
       RecordCache.Entry entry = entries.get(index);
       boolean isBatchEntry = IdempotentSends.isBatchEntry(idempotency);
-      long contentHash = isBatchEntry ? 0 : hasher.computeHash(messages.get(index));
+      // A repeat within an exact window may have any content, so the field is free for this hash.
+      long contentHash =
+          isBatchEntry || idempotency.getExactWindowMs() != 0
+              ? idempotency.getInvocationHash()
+              : hasher.computeHash(messages.get(index));
       int entryBit = isBatchEntry ? 1 << idempotency.getEntryIndex() : 0;
       IdempotencyRecordRow record = entry.row;
       IdempotencyRecordRow liveRecord =
@@ -265,7 +269,10 @@ public final class IdempotentSendHandler {
     private boolean isReplaceable(IdempotencyRecordRow record, Idempotency idempotency) {
       long createdAtMs = idempotency.getCreatedAtMs();
       long windowMs = idempotency.getExactWindowMs();
-      if (windowMs == 0 || (createdAtMs != 0 && createdAtMs <= record.getTimeMs())) {
+      boolean isRetry =
+          idempotency.getInvocationHash() != 0
+              && idempotency.getInvocationHash() == record.getContentHash();
+      if (windowMs == 0 || isRetry || (createdAtMs != 0 && createdAtMs <= record.getTimeMs())) {
         return false;
       }
       return trimmer.isOlderThan(record, windowMs)

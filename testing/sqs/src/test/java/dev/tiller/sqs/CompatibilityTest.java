@@ -1,0 +1,101 @@
+package dev.tiller.sqs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
+import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.SENT_TIMESTAMP;
+import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.SEQUENCE_NUMBER;
+
+import java.math.BigInteger;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import software.amazon.awssdk.services.sqs.SqsClient;
+import software.amazon.awssdk.services.sqs.model.Message;
+
+/** The requests of other SDKs, and the system attributes as SQS's API model defines them. */
+class CompatibilityTest {
+  @AutoClose
+  private final SqsClient sqs = TestBrokers.configureSdk(TestBrokers.getSharedEndpoint()).build();
+
+  @Test
+  void requestMayBePostedToTheQueuesUrl() {
+    TestQueue queue = TestQueue.createStandard(sqs);
+
+    assertThat(RawCaller.callActionAt(queue.url(), "SendMessage", formatSend(queue)).status())
+        .isEqualTo(200);
+    assertThat(queue.getCounts()).containsExactly(1, 0, 0);
+  }
+
+  @Test
+  void retryWithTheInvocationHeaderOfThePhpSdkIsStoredOnce() {
+    assertThat(countCopiesAfterRetry("aws-sdk-invocation-id", UUID.randomUUID().toString()))
+        .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells such a retry from a second, equal send",
+      withExceptions = AssertionError.class)
+  void retryWithoutAnInvocationIdIsStoredOnce() {
+    assertThat(countCopiesAfterRetry()).isEqualTo(1);
+  }
+
+  @Test
+  void receiveCountContinuesInTheDeadLetterQueue() {
+    TestQueue deadLetters = TestQueue.createStandard(sqs);
+    TestQueue queue =
+        TestQueue.createStandard(sqs, "RedrivePolicy", deadLetters.formatRedrivePolicy(1));
+    queue.sendMessage("a");
+    queue.changeVisibility(queue.awaitMessage().receiptHandle(), 0);
+
+    assertThat(deadLetters.awaitMessage().attributes())
+        .containsEntry(APPROXIMATE_RECEIVE_COUNT, "2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A message stores only the time at which it joined its key",
+      withExceptions = AssertionError.class)
+  void sentTimestampPrecedesTheDelay() {
+    TestQueue queue = TestQueue.createStandard(sqs);
+    long startTimeMs = System.currentTimeMillis();
+    queue.sendMessage("a", request -> request.delaySeconds(3));
+
+    assertThat(Long.parseLong(queue.awaitMessage().attributes().get(SENT_TIMESTAMP)))
+        .isLessThan(startTimeMs + 3000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The number derives from the message ID, which a move keeps",
+      withExceptions = AssertionError.class)
+  void sequenceNumberRisesWithinAGroupAfterAMove() {
+    TestQueue deadLetters = TestQueue.createFifo(sqs);
+    TestQueue queue =
+        TestQueue.createFifo(sqs, "RedrivePolicy", deadLetters.formatRedrivePolicy(1));
+    queue.sendMessage("moved", "group", "1");
+    queue.sendMessage("second", "group", "2");
+    queue.changeVisibility(queue.awaitMessage().receiptHandle(), 0);
+    Message second = queue.awaitMessage();
+    queue.deleteMessage(second.receiptHandle());
+    sqs.startMessageMoveTask(start -> start.sourceArn(deadLetters.getArn()));
+
+    assertThat(getSequenceNumber(queue.awaitMessage())).isGreaterThan(getSequenceNumber(second));
+  }
+
+  private int countCopiesAfterRetry(String... headers) {
+    TestQueue queue = TestQueue.createStandard(sqs);
+    RawCaller.callAction("SendMessage", formatSend(queue), headers);
+    RawCaller.callAction("SendMessage", formatSend(queue), headers);
+    return queue.getCounts().get(0);
+  }
+
+  private static String formatSend(TestQueue queue) {
+    return "{'QueueUrl': '%s', 'MessageBody': 'a'}".formatted(queue.url());
+  }
+
+  private static BigInteger getSequenceNumber(Message message) {
+    return new BigInteger(message.attributes().get(SEQUENCE_NUMBER));
+  }
+}
