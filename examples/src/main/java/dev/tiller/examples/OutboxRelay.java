@@ -60,6 +60,7 @@ public final class OutboxRelay {
   private static final Set<ErrorCode> ROW_REFUSALS =
       Set.of(
           ErrorCode.QUEUE_NOT_FOUND,
+          ErrorCode.QUOTA_EXCEEDED,
           ErrorCode.PERMISSION_DENIED,
           ErrorCode.INVALID_REQUEST,
           ErrorCode.TOO_LARGE);

@@ -6,11 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QuotaLimits;
 import dev.tiller.localcluster.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -231,6 +233,26 @@ class OutboxRelayTest extends OutboxFixture {
     postgres.executeSql(Files.readString(Path.of("sql/release-held.sql")));
     awaitOutboxSize(0);
     assertStoredRows("unknown", 150);
+  }
+
+  @Test
+  void rowThatAQuotaRefusesIsHeldWhileOthersArrive() throws SQLException {
+    admin.createQueue("limited", QueueOptions.DEFAULT).join();
+    admin.getQuotaAdmin().setQuota("limited", new QuotaLimits(1L, null, null)).join();
+    startRelay();
+    // The relay's shard learns of the full quota only from a report.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              insertRows("limited", 1, 1);
+              return postgres.queryNumber("SELECT count(*) FROM outbox_held") > 0;
+            });
+
+    insertRows(QUEUE, 1, 5);
+
+    postgres.awaitNumber("SELECT count(*) FROM outbox WHERE queue <> 'limited'", 0);
+    assertStoredRows(QUEUE, 5);
   }
 
   @Test
