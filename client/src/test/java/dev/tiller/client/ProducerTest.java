@@ -9,6 +9,7 @@ import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
@@ -266,6 +267,30 @@ class ProducerTest {
     Send resend = getSend(sendAndTake("a", "1"));
     assertThat(resend.getFirstSequence()).isEqualTo(1);
     assertThat(RouteKeys.getQueueId(resend.getMessages(0).getRouteKey())).isEqualTo(11);
+  }
+
+  @Test
+  void sendFollowsARecreatedQueueWithoutTheController() {
+    Call stale = sendAndTake("a", "1");
+    cluster.queueIds.put("a", 11);
+    cluster.controllerDown = true;
+
+    cluster.refuseCall(stale, FailureCode.QUEUE_NOT_FOUND);
+
+    assertThat(RouteKeys.getQueueId(getSend(cluster.takeCall(SEND)).getMessages(0).getRouteKey()))
+        .isEqualTo(11);
+  }
+
+  @Test
+  void sendThatTimesOutDropsTheIdOfItsQueue() {
+    sendAndTake("a", "1");
+    cluster.loop.advanceMs(ScriptedCluster.SEND_TIMEOUT_MS);
+    cluster.takeCalls(SEND);
+    cluster.manualLookups = true;
+
+    sendText("a", "2");
+
+    assertThat(cluster.takeCalls(Request.BodyCase.LOOKUP_QUEUE)).hasSize(1);
   }
 
   @Test

@@ -65,6 +65,8 @@ final class ScriptedCluster {
   /** Leaves lookups for the test to answer. */
   boolean manualLookups;
 
+  boolean controllerDown;
+
   /** Does the same for the deletions of sessions. */
   boolean manualCloses;
 
@@ -244,6 +246,9 @@ final class ScriptedCluster {
   private void answerLookup(Call call, Integer queueId) {
     if (manualLookups) {
       calls.add(call);
+    } else if (controllerDown
+        && (queueId == null || call.getRequest().getLookupQueue().getVerify())) {
+      call.fail(FailureCode.UNAVAILABLE, "the controller has no leader");
     } else if (queueId == null) {
       call.fail(FailureCode.QUEUE_NOT_FOUND, "no such queue");
     } else {

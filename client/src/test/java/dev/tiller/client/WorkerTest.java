@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
@@ -98,6 +99,20 @@ class WorkerTest {
     assertThat(takeNack().getIndex()).isEqualTo(1);
     assertThat(outcomes)
         .containsExactly("b:committed", "missing:QUEUE_NOT_FOUND", "c:LEASE_EXPIRED");
+  }
+
+  @Test
+  void outputFollowsARecreatedQueueWithoutTheController() {
+    configureWorker("a").start((message, transaction) -> transaction.send("b", null, new byte[0]));
+    deliverRun("x");
+    Call stale = cluster.takeCall(COMMIT);
+    cluster.queueIds.put("b", 11);
+    cluster.controllerDown = true;
+
+    cluster.refuseCall(stale, FailureCode.QUEUE_NOT_FOUND);
+
+    long routeKey = PackedForms.unpackCommit(cluster.takeCall(COMMIT)).getOutputs(0).getRouteKey();
+    assertThat(RouteKeys.getQueueId(routeKey)).isEqualTo(11);
   }
 
   @Test

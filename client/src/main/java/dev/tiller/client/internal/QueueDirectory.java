@@ -124,6 +124,31 @@ public final class QueueDirectory {
     return lookup != null ? lookup : refreshName(name);
   }
 
+  /**
+   * Does {@link #resolveName}, but a proxy's client, which may idle for long, needs a recent ID.
+   */
+  public Lookup resolveDestination(String name) {
+    return cacheEnabled ? resolveName(name) : resolveRecentName(name);
+  }
+
+  /**
+   * Returns whether the cached ID of {@code name} is that of a later queue than {@code queueId}.
+   */
+  public boolean hasLaterId(String name, int queueId) {
+    int cachedId = findCachedId(name);
+    return cachedId != RouteKeys.MISSING_QUEUE_ID
+        && queueId != RouteKeys.MISSING_QUEUE_ID
+        && RouteKeys.toQueueNumber(cachedId) > RouteKeys.toQueueNumber(queueId);
+  }
+
+  /** Drops a cached ID after a send has timed out, since only its former shard may be down. */
+  public void onSendFailed(String name, TillerException failure) {
+    if (failure.getCode() == ErrorCode.UNAVAILABLE
+        || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      invalidateName(name);
+    }
+  }
+
   /** Returns the cached ID, or {@link RouteKeys#MISSING_QUEUE_ID}. */
   public int findCachedId(String name) {
     Lookup lookup = resolvedLookups.get(name);
@@ -184,9 +209,22 @@ public final class QueueDirectory {
 
   /** Does {@link #verifyName} for at least one name, and passes on the finished lookups. */
   public void verifyNames(Set<String> names, Consumer<Map<String, Lookup>> callback) {
+    lookUpNames(names, true, callback);
+  }
+
+  /**
+   * Updates the cached IDs of at least one name from a broker's cache, which needs no controller.
+   * An ID that has risen is worth an attempt before {@link #verifyNames}.
+   */
+  public void updateNames(Set<String> names, Runnable onFinished) {
+    lookUpNames(names, false, unused -> onFinished.run());
+  }
+
+  private void lookUpNames(
+      Set<String> names, boolean verified, Consumer<Map<String, Lookup>> callback) {
     Map<String, Lookup> lookups = new HashMap<>();
     for (String name : names) {
-      verifyName(name)
+      startLookup(name, verified)
           .whenFinished(
               lookup -> {
                 lookups.put(name, lookup);

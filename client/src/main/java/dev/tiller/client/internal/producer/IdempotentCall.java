@@ -66,7 +66,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
 
   void startSend() {
     operation.setQueue(queue);
-    context.getQueues().resolveName(queue).whenFinished(this::onQueueResolved);
+    context.getQueues().resolveDestination(queue).whenFinished(this::onQueueResolved);
   }
 
   private void onQueueResolved(QueueDirectory.Lookup lookup) {
@@ -164,6 +164,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
               || failure.getCode() == ErrorCode.QUOTA_EXCEEDED)) {
         failure.initCause(new MessageRefusalException(collectDuplicates()));
       }
+      context.getQueues().onSendFailed(queue, failure);
       operation.fail(failure);
       return;
     }

@@ -32,6 +32,29 @@ final class SendRerouter {
     // The lookups say nothing about the queue of a send that is made after they have started.
     List<PendingSend> sends =
         sessionSends.filter(send -> names.contains(send.staged.queue())).toList();
+    QueueDirectory queues = context.getQueues();
+    queues.updateNames(
+        names,
+        () -> {
+          if (refusedBatch.sends.stream()
+              .noneMatch(send -> queues.hasLaterId(send.staged.queue(), send.getQueueId()))) {
+            verifyQueues(context, names, sends, onFinished);
+            return;
+          }
+          for (PendingSend send : sends) {
+            if (queues.hasLaterId(send.staged.queue(), send.getQueueId())) {
+              send.setQueueId(queues.findCachedId(send.staged.queue()), context.getRandom());
+            }
+          }
+          onFinished.accept(null);
+        });
+  }
+
+  private static void verifyQueues(
+      ClientContext context,
+      Set<String> names,
+      List<PendingSend> sends,
+      Consumer<@Nullable TillerException> onFinished) {
     context
         .getQueues()
         .verifyNames(

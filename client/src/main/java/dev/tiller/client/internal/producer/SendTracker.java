@@ -202,6 +202,7 @@ final class SendTracker {
   private void reportFailure(PendingSend send, TillerException failure) {
     if (markReported(send)) {
       send.reportedFailure = failure;
+      context.getQueues().onSendFailed(send.staged.queue(), failure);
       context.executeCallback(
           () -> send.future.completeExceptionally(send.staged.describeFailure(failure)));
       runFlushListeners();

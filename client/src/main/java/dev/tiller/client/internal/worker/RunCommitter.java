@@ -8,6 +8,7 @@ import dev.tiller.client.internal.FeatureLevelCache;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.LeaseView;
@@ -49,6 +50,9 @@ final class RunCommitter {
 
   /** The exclusive end of the transactions whose output queues the controller has resolved. */
   private int verifiedEndIndex;
+
+  /** The outputs below this index have had their queues' IDs updated from a broker's cache. */
+  private int updatedEndIndex;
 
   /** A commit was refused for its content, so transactions go singly to find the one at fault. */
   private boolean isolating;
@@ -200,7 +204,7 @@ final class RunCommitter {
                 origin.recordAnsweredRequest(requestMs);
               }
               onResult.run();
-              onCommitOutcome(response, earlierOutcomeUnknown);
+              onCommitOutcome(commit, response, earlierOutcomeUnknown);
             });
   }
 
@@ -223,7 +227,8 @@ final class RunCommitter {
     }
   }
 
-  private void onCommitOutcome(Response response, boolean earlierOutcomeUnknown) {
+  private void onCommitOutcome(
+      CommitView commit, Response response, boolean earlierOutcomeUnknown) {
     int endIndex = inFlightEndIndex;
     if (endIndex == 0) {
       return;
@@ -232,7 +237,7 @@ final class RunCommitter {
     if (response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND
         && !earlierOutcomeUnknown
         && verifiedEndIndex < endIndex) {
-      verifyOutputQueues(endIndex);
+      updateOutputQueues(commit, endIndex);
     } else if (response.hasFailure()) {
       onFailure(endIndex, Errors.toLeaseException(response.getFailure(), earlierOutcomeUnknown));
     } else {
@@ -243,13 +248,34 @@ final class RunCommitter {
     idleListener.run();
   }
 
-  private void verifyOutputQueues(int endIndex) {
+  /** Repeats a refused commit without the controller if a broker knows an ID that it lacked. */
+  private void updateOutputQueues(CommitView commit, int endIndex) {
     Set<String> names = new HashSet<>();
     for (int index = committedCount; index < endIndex; index++) {
       execution.getTransaction(index).getOutputs().forEach(output -> names.add(output.queue()));
     }
-    verifiedEndIndex = endIndex;
     startLookup();
+    if (updatedEndIndex >= endIndex) {
+      verifyOutputQueues(names, endIndex);
+      return;
+    }
+    updatedEndIndex = endIndex;
+    Set<Integer> usedIds = new HashSet<>(Set.of(RouteKeys.MISSING_QUEUE_ID));
+    commit.outputs().forEach(output -> usedIds.add(RouteKeys.getQueueId(output.routeKey())));
+    QueueDirectory queues = context.getQueues();
+    queues.updateNames(
+        names,
+        () -> {
+          if (names.stream().map(queues::findCachedId).allMatch(usedIds::contains)) {
+            verifyOutputQueues(names, endIndex);
+          } else {
+            onLookupFinished(null, endIndex);
+          }
+        });
+  }
+
+  private void verifyOutputQueues(Set<String> names, int endIndex) {
+    verifiedEndIndex = endIndex;
     context
         .getQueues()
         .verifyNames(
