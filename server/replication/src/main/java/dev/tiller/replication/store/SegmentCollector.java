@@ -72,6 +72,8 @@ public final class SegmentCollector {
     long referencedBytes = wal.getReferences().getReferencedBytes();
     long maxSpareBytes = Math.min(disk.getBytesAboveReserve() / 4, MAX_EXTRA_SPARE_BYTES);
     wal.setExtraSpareBytes(Math.min(referencedBytes, maxSpareBytes));
+    // Spare segments count as used, so near the reserve a sweep must return those that it frees.
+    wal.setReusingArchivedSegments(disk.canArchiveSegments());
     long startMs = eventLoop.getMonotonicMs();
     long batchCount = storage.getWriter().getBatchCount();
     if (startMs >= nextIntervalMs) {

@@ -67,6 +67,7 @@ final class SegmentAllocator implements AutoCloseable {
 
   private volatile long meanBatchBytes;
   private volatile boolean isSpaceScarce;
+  private volatile boolean reusesArchivedSegments = true;
   private volatile long releasedPosition;
   private volatile long readablePosition;
   private volatile boolean allocationFailed;
@@ -158,6 +159,10 @@ final class SegmentAllocator implements AutoCloseable {
   synchronized void setExtraSpareBytes(long sizeBytes) {
     extraSpareBytes = sizeBytes;
     scheduleTask();
+  }
+
+  void setReusingArchivedSegments(boolean isReusing) {
+    reusesArchivedSegments = isReusing;
   }
 
   synchronized void retryAllocation() {
@@ -309,7 +314,8 @@ final class SegmentAllocator implements AutoCloseable {
         retained.add(segment);
       } else if (segment.getEndPosition() > keptPosition || references.isRetained(segment)) {
         archived.add(segment);
-      } else if (endPosition < maxEndPosition) {
+      } else if (endPosition < maxEndPosition
+          && (reusesArchivedSegments || !manifest.isArchived(segment))) {
         reused.add(new Segment(segment.fileId(), endPosition, segment.sizeBytes()));
         endPosition += segment.sizeBytes();
       } else {

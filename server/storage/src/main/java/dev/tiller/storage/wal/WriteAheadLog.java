@@ -197,6 +197,11 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     }
   }
 
+  /** Chooses whether archived segments that are freed may become spare ones, or are deleted. */
+  public void setReusingArchivedSegments(boolean isReusing) {
+    allocator.setReusingArchivedSegments(isReusing);
+  }
+
   /** Repeats an allocation that failed for lack of space. The host calls this periodically. */
   public void retryAllocation() {
     if (!stopped) {

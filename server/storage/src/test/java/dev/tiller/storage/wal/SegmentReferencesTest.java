@@ -99,6 +99,21 @@ class SegmentReferencesTest {
   }
 
   @Test
+  void freedArchivedSegmentsAreDeletedUnlessTheyMayBeReused() {
+    fixture.log.setExtraSpareBytes(1 << 20);
+    fixture.log.setReusingArchivedSegments(false);
+    appendReferencedRecord(50_000);
+    overwriteReleasedSegments();
+    long allocatedBytes = fixture.log.getUsage().allocatedBytes();
+
+    fixture.log.getReferences().startSweep().dropUnmarkedSegments();
+    fixture.runAllTasks();
+
+    assertThat(fixture.log.getUsage().archivedBytes()).isZero();
+    assertThat(fixture.log.getUsage().allocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  @Test
   void missingArchivedSegmentIsCorruption() {
     PayloadRange range = appendReferencedRecord(100);
     overwriteReleasedSegments();

@@ -79,6 +79,31 @@ class RecoveryLimitScenarioTest {
     assertThatSendIsSaved(pipeline);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A demotion ends before the absent voter's replacement is promoted",
+      withExceptions = AssertionFailedError.class)
+  void shardResumesIfASurvivorRestartsWhileADemotedVoterIsReplaced() {
+    Pipeline pipeline =
+        Pipeline.createConfiguredPipelines(Map.of("control.planner.repair-delay-ms", "60000"))
+            .findFirst()
+            .orElseThrow();
+    int shardId = pipeline.findShard(INPUT).shardId();
+    List<SimulatedBroker> voters = pipeline.listReplicas(INPUT);
+    addBroker(pipeline);
+    voters.get(2).crashProcess(true);
+    pipeline.runForMs(15_000);
+    int deadId = pipeline.listBrokers().indexOf(voters.get(2)) + 1;
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, deadId, 4));
+    SimulatedBroker leader = pipeline.listReplicas(INPUT).get(0);
+    pipeline.runUntil(() -> countVoters(pipeline, leader, shardId) == 4);
+
+    leader.crashProcess(false);
+    leader.startProcess();
+
+    assertThatSendIsSaved(pipeline);
+  }
+
   private static void assertThatSendIsSaved(Pipeline pipeline) {
     CompletableFuture<?> send =
         pipeline.startApplication().client().openProducer().send(Pipeline.createMessage(KEY, "b"));
