@@ -139,6 +139,11 @@ final class LeaderRowStore extends AbstractRowStore {
   }
 
   @Override
+  public boolean hasLiveHistory() {
+    return rows.hasLiveBatch();
+  }
+
+  @Override
   protected void checkRouteKey(int table, long routeKey) {
     if (!range.contains(routeKey)) {
       throw new IllegalArgumentException(

@@ -492,6 +492,7 @@ final class Replica implements LoopIo.FlushListener {
   }
 
   private void applyEntry(Entry entry) {
+    rows.recordEntry(entry);
     if (entry.hasMembership()) {
       // The sole-copy marker follows the checkpointed membership.
       rows.writeCheckpoint();

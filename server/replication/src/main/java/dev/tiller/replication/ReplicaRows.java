@@ -2,6 +2,7 @@ package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.AncestorSplit;
@@ -16,6 +17,7 @@ import dev.tiller.replication.store.RangeVerifier;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowStore;
 import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
@@ -58,6 +60,11 @@ final class ReplicaRows {
   private long storedBytes;
   private long tickCount;
 
+  /** The first term whose leader this replica has known while it applied an entry, or 0. */
+  private long firstLiveTerm;
+
+  private boolean hasLiveBatch;
+
   ReplicaRows(ShardIo shard, RaftNode node, ShardCheckpoint checkpoint, BufferStack buffers) {
     this.shard = shard;
     this.node = node;
@@ -81,6 +88,19 @@ final class ReplicaRows {
 
   long getRangeVersion() {
     return rangeVersion;
+  }
+
+  /** Call it for each applied entry. */
+  void recordEntry(Entry entry) {
+    if (firstLiveTerm == 0 && node.getLeaderId() != RaftNode.NO_REPLICA) {
+      firstLiveTerm = node.getTerm();
+    }
+    hasLiveBatch |= entry.hasPayload() && firstLiveTerm != 0 && entry.term() >= firstLiveTerm;
+  }
+
+  /** See {@link RowStore#hasLiveHistory}. */
+  boolean hasLiveBatch() {
+    return hasLiveBatch;
   }
 
   /** Returns whether a split of this shard has used {@code firstChildShardId}. */

@@ -129,6 +129,14 @@ public interface RowStore {
   void stepDown(String reason);
 
   /**
+   * Returns whether the rows have a batch of a leader that has run while this replica did. The
+   * shard has then not been restarted from copies of its disks since that batch.
+   */
+  default boolean hasLiveHistory() {
+    return false;
+  }
+
+  /**
    * Makes the batch that is being sealed the service's last. Once its actions have run, the host
    * replaces the service. Call it in {@link ShardService#beforeSeal}.
    *

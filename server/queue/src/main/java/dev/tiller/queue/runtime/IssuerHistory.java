@@ -43,9 +43,12 @@ public final class IssuerHistory {
     List<Issuer> tokenIssuers = appendIssuer(row.getTokenIssuersList(), id, row.getNextToken());
     row.clearPositionIssuers().addAllPositionIssuers(positionIssuers);
     row.clearTokenIssuers().addAllTokenIssuers(tokenIssuers);
-    long minCounterValue = CounterClock.getValue(runtime.loop.getWallClockMs());
-    row.setNextToken(Math.max(row.getNextToken(), minCounterValue))
-        .setNextNumber(Math.max(row.getNextNumber(), minCounterValue));
+    // A clock that is ahead raises them beyond a restore's, so only a possible rollback uses it.
+    if (!runtime.store.hasLiveHistory()) {
+      long minCounterValue = CounterClock.getValue(runtime.loop.getWallClockMs());
+      row.setNextToken(Math.max(row.getNextToken(), minCounterValue))
+          .setNextNumber(Math.max(row.getNextNumber(), minCounterValue));
+    }
   }
 
   public IssuerArchive getArchive() {
