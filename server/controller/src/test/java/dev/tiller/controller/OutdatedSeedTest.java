@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The address of the first seed leads to a broker of another cluster. */
 class OutdatedSeedTest {
@@ -58,6 +59,21 @@ class OutdatedSeedTest {
     cluster.loop.advanceMs(10_000);
 
     assertThat(broker.agent.getClusterId()).isEqualTo(clusterId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An empty disk does not name its cluster",
+      withExceptions = AssertionError.class)
+  void emptiedBrokerWaitsForItsClusterIfAnotherListsItsAddress() {
+    FakeBroker broker = stopAndEmptyBroker(5);
+    otherMemberAddresses.add(broker.address);
+    cluster.brokers.subList(1, 3).forEach(FakeBroker::killProcess);
+
+    startWithOutdatedSeed(broker);
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(broker.agent.getClusterId()).isNotEqualTo("other");
   }
 
   @Test

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchSalvageTest {
   private static final int SEED_COUNT = 200;
@@ -53,6 +56,27 @@ class BatchSalvageTest {
     }
   }
 
+  /** The first 33 bits are the CRC's polynomial, so the checksum shows only the last. */
+  @Test
+  @ExpectedToFail(
+      value = "The prefix has no checksum of its own",
+      withExceptions = AssertionError.class)
+  void damagedPrefixWithTheChecksumOfALaterBitIsNotVerified() {
+    WalFixture fixture = new WalFixture(0);
+    long position = fixture.appendRecord(1004);
+    fixture.appendDurableRecord(10);
+    fixture.appendDurableRecord(10);
+    List<Long> bits = listDataBits(position, Integer.BYTES, 1000);
+    IntStream.concat(BitSet.valueOf(new long[] {0x1_05ec_76f1L}).stream(), IntStream.of(4000))
+        .mapToLong(bits::get)
+        .forEach(bit -> fixture.flipBit(bit / Byte.SIZE, (int) (bit % Byte.SIZE)));
+
+    SalvageHandler handler = new SalvageHandler();
+    fixture.reopenLogWith(handler);
+
+    assertThat(handler.isPrefixVerified).isFalse();
+  }
+
   @Test
   void twoFlippedBitsInABatchHeaderLoseNoRecord() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
@@ -68,16 +92,20 @@ class BatchSalvageTest {
     }
   }
 
+  private static List<Long> listDataBits(long position, int offset, int byteCount) {
+    return LongStream.iterate(position * Byte.SIZE, bit -> bit + 1)
+        .filter(bit -> bit / Byte.SIZE % SETTINGS.sectorBytes() >= WalFormat.STAMP_BYTES)
+        .skip((long) offset * Byte.SIZE)
+        .limit((long) byteCount * Byte.SIZE)
+        .boxed()
+        .toList();
+  }
+
   /** {@code offset} and {@code byteCount} select data after {@code position}, without stamps. */
   private static SalvageHandler flipBitsAndReopen(
       WalFixture fixture, int bitCount, long position, int offset, int byteCount) {
     fixture.appendDurableRecord(10);
-    List<Long> bitPositions = new ArrayList<>();
-    LongStream.iterate(position * Byte.SIZE, bit -> bit + 1)
-        .filter(bit -> bit / Byte.SIZE % SETTINGS.sectorBytes() >= WalFormat.STAMP_BYTES)
-        .skip((long) offset * Byte.SIZE)
-        .limit((long) byteCount * Byte.SIZE)
-        .forEach(bitPositions::add);
+    List<Long> bitPositions = new ArrayList<>(listDataBits(position, offset, byteCount));
     Collections.shuffle(bitPositions, fixture.random);
     for (long bit : bitPositions.subList(0, bitCount)) {
       fixture.flipBit(bit / Byte.SIZE, (int) (bit % Byte.SIZE));

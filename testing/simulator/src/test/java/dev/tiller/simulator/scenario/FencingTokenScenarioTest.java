@@ -28,7 +28,9 @@ class FencingTokenScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("The first leader after a restart cannot tell a fast clock from an old disk")
+  @ExpectedToFail(
+      value = "The first leader after a restart cannot tell a fast clock from an old disk",
+      withExceptions = AssertionError.class)
   void tokenRisesAcrossARestoreAfterAllBrokersRestartedWithFastClocks() {
     Pipeline source = Pipeline.createPipelines().findFirst().orElseThrow();
     source.awaitResult(source.getCluster().createBackup());

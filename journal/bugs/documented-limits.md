@@ -1,0 +1,27 @@
+# Limits that the manual states instead of a fix
+
+**Found by** model reviewers of the manual. Each remains open. Unless another is named, its test is in `DocumentedLimitScenarioTest`, and is expected to fail.
+Only the tests were built. The fixes below were assessed by reading the code.
+
+## No fix exists
+
+| Limit | Why |
+|---|---|
+| Brokers that start from copies of several disks look healthy without the later messages. | Take a run that stops when the copies are made, and one that continues and is then replaced by the copies. Both start from the same bytes, and the first must serve. Only a client or another shard can show the difference, and such evidence stops the shard. |
+| A vouch for a rolled-back disk loses messages. | The vouch exists for the case in which no other replica can check that disk. |
+| An emptied broker without `cluster-id` joins another cluster that lists its address (`OutdatedSeedTest`). | With its own seeds down, it sees exactly what a member of the other cluster with a replaced disk sees, and that one must join. The setting is the missing information. |
+| A restore makes revoked tokens valid again. | The backup is the same whether or not a token is revoked later. Refusing all restored tokens until an operator confirms them would need a new command. |
+| A cut-off broker gives a revoked token routes and SQS settings. | See `revocation-and-cut-off-brokers.md`. A send over SQS needs those settings as any send needs a route. It has no test that is expected to fail, since the fix would break `CutOffBrokerScenarioTest`. |
+
+## A fix needs a new protocol, format or feature
+
+| Limit | What it needs |
+|---|---|
+| A lost receive reply uses an attempt. | The shard sees what it would after a crash of the handler. Every client would have to confirm each delivery before its handler starts, at one more round trip and flush, and SQS has no such request. |
+| An output that was in an outbox gets a new ID after a restore. | The destination numbers a message on arrival, and purges rely on that order. The ID would have to be a second number from the source, stored with every transferred message. Messages that 0.3 delayed have no number at all. |
+| Over raw HTTP, another message under a stored sequence counts as a duplicate. | A digest of every stored sequence that may be repeated, on the path of each send. A digest of only the last batch would miss older ones. The clients never reuse a sequence. |
+| A single broker trusts a damaged record header if the damage has the checksum of one later bit (`BatchSalvageTest`). | A checksum of each header, which changes the log's format. Distrusting every such record instead would stop a broker after one flipped bit in an entry that it no longer needs, which is far more likely. |
+| Nothing notices a replica that has silently lost rows, as under 0.3. | Digests of all replicas at one log index. They must ignore whether a value is in the log or the store, and two replicas that differ need a third to decide. |
+| `/safe-to-stop` reserves nothing. | A reservation in the controller, with a release and a timeout. Monitors poll the probe, so it cannot be the request that reserves. |
+| A Java client of 0.3 that misses a merge must be restarted. | Its routing table cannot remove a shard, and a released client cannot be changed. Brokers would have to forward for retired shards for ever. It has no test. |
+| Without TLS, S3 credentials reach the brokers in clear. | The command would sign each request for the brokers, for the whole backup. A key exchange without certificates stops only a passive listener, who on such a cluster reads every message and token too. |
