@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -11,6 +12,7 @@ import dev.tiller.queue.enqueue.DelayedRows;
 import dev.tiller.queue.enqueue.UnindexedTimers;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.TailRow;
+import dev.tiller.queue.outbox.OutboxRows;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.rows.TailPartitionRow;
 import dev.tiller.queue.rows.TimerRow;
@@ -19,6 +21,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.IOException;
 import java.util.List;
@@ -72,8 +75,30 @@ public final class RowExporter {
             row, UnindexedTimers.parseRecord(row.key(), timer).getMessage(), timer.getDueMs());
       }
     }
+    exportOutbox(rows, range);
     for (Row row : scanExistingQueues(rows, Tables.STATE, range)) {
       sink.writeState(getQueueName(row), row.key().suffix(), row.value());
+    }
+  }
+
+  /** The input of a prepared commit is still a message, and its outputs are not in the outbox. */
+  private void exportOutbox(RowScanner rows, KeyRange range) throws IOException {
+    for (Row row : rows.scanTable(Tables.OUTBOX, range)) {
+      OutboxRows.Value value = OutboxRows.parseValue(row.value());
+      if (value.isPrepare()) {
+        continue;
+      }
+      OutgoingMessage message =
+          RecordView.readContent(new BufferReader().reset(value.content())).getMessage();
+      int queueId = RouteKeys.getQueueId(message.getRouteKey());
+      if (queueId >= 0 && !metadata.isDeleted(queueId)) {
+        sink.writeMessage(
+            getQueueName(queueId),
+            message.getKey(),
+            message.getHeadersList(),
+            message.getBody(),
+            message.getDelayMs());
+      }
     }
   }
 
@@ -145,8 +170,12 @@ public final class RowExporter {
   }
 
   private String getQueueName(Row row) {
-    QueueDescriptor queue = metadata.findQueue(getQueueId(row));
-    return queue == null ? CatalogRepair.CREATED_QUEUE_PREFIX + getQueueId(row) : queue.getName();
+    return getQueueName(getQueueId(row));
+  }
+
+  private String getQueueName(int queueId) {
+    QueueDescriptor queue = metadata.findQueue(queueId);
+    return queue == null ? CatalogRepair.CREATED_QUEUE_PREFIX + queueId : queue.getName();
   }
 
   private static int getQueueId(Row row) {

@@ -48,6 +48,20 @@ class RowExporterTest extends RecoveryFixture implements RowExporter.Sink {
             "left/key state booked");
   }
 
+  @Test
+  void pendingOutputsAreExportedForTheirOwnQueues() throws IOException {
+    FakeReplica survivor = loseMajority(1);
+    survivor.omissions = Omissions.ANY_WRITES;
+    survivor.rows.put(Tables.createKey(Tables.OUTBOX, 0, 12), encodeRecord(12, RIGHT_KEY));
+    survivor.rows.put(
+        Tables.createKey(Tables.OUTBOX, 0, 15),
+        encodePrepare(15, createRowKey(Tables.KEY, LEFT_KEY, "k")));
+
+    new RecoveryPlan(surveyBrokers(), 0).exportRows(this);
+
+    assertThat(lines).containsExactly("right/ ");
+  }
+
   @Override
   public void writeMessage(
       String queue, ByteString key, List<Header> headers, ByteString body, long delayMs) {
