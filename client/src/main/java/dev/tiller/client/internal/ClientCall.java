@@ -45,6 +45,9 @@ public final class ClientCall<T> implements Resource {
   /** The route key of the request that carries {@link #proxiedTicket}. */
   private long proxiedRouteKey;
 
+  /** A ticket carries it to a proxy's caller, and so to the repeats of this call. 0 if unused. */
+  private long requestId = proxiedTicket == null ? 0 : proxiedTicket.getRequestId();
+
   private final boolean proxied = proxiedTicket != null;
 
   private long deadlineMs;
@@ -101,6 +104,14 @@ public final class ClientCall<T> implements Resource {
   /** Returns whether a proxy's caller gave the first ticket. */
   public boolean isProxied() {
     return proxied;
+  }
+
+  /** Returns a random ID, which the repeats of a proxy's caller share if they have a ticket. */
+  public long getOrCreateRequestId() {
+    if (requestId == 0) {
+      requestId = context.getRandom().nextLong();
+    }
+    return requestId;
   }
 
   /** Moves the deadline to one request timeout from now. */
@@ -503,7 +514,8 @@ public final class ClientCall<T> implements Resource {
           && response.getFailure().hasTicket()
           && (!earlierOutcomeUnknown || proxiedTicket.equals(Ticket.getDefaultInstance()))) {
         String ticket =
-            ProxiedTickets.formatTicket(response.getFailure().getTicket(), proxiedRouteKey);
+            ProxiedTickets.formatTicket(
+                response.getFailure().getTicket(), proxiedRouteKey, requestId);
         endOperation(() -> future.completeExceptionally(new StaleTicketException(ticket)));
       } else {
         callback.onOutcome(response, earlierOutcomeUnknown);

@@ -36,8 +36,8 @@ public final class ProxiedTickets {
   }
 
   /** Returns the text of a ticket that a request for {@code routeKey} has obtained. */
-  static String formatTicket(Ticket ticket, long routeKey) {
-    return encodeTicket(ticket.toBuilder().setRouteKey(routeKey).build());
+  static String formatTicket(Ticket ticket, long routeKey, long requestId) {
+    return encodeTicket(ticket.toBuilder().setRouteKey(routeKey).setRequestId(requestId).build());
   }
 
   /**

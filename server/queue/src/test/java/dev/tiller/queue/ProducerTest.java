@@ -68,6 +68,19 @@ class ProducerTest {
   }
 
   @Test
+  void retryOfAnOpenDoesNotFenceALaterOneEvenWithAFreshTicket() {
+    openRelay(OpenSession.newBuilder().setOpenId(1));
+    openRelay(OpenSession.newBuilder().setOpenId(2));
+    TestProducer holder = openRelay(OpenSession.newBuilder().setOpenId(3));
+
+    for (long openId = 1; openId <= 2; openId++) {
+      assertThat(getFailureCode(openRelay(OpenSession.newBuilder().setOpenId(openId)).openCall))
+          .isEqualTo(FailureCode.FENCED_EPOCH);
+    }
+    assertThat(holder.send(1, FIRST).getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
   void sequenceGapIsRefusedAndStoresNothing() {
     assertThat(getFailureCode(cluster.openProducer(DISPATCH).send(2, SECOND)))
         .isEqualTo(FailureCode.SEQUENCE_GAP);

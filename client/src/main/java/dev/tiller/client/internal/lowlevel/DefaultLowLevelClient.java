@@ -85,9 +85,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   private <T> void submitOpen(
       ClientCall<T> operation, OpenSession.Builder open, Function<SessionOpened, T> converter) {
+    // An open with the same ticket but other arguments is not a repeat.
+    long argumentHash = open.getPreviousEpoch() + Long.reverse(open.getResetSequence());
+    open.setOpenId(operation.getOrCreateRequestId() + argumentHash);
     operation.callKey(
         open.getSession().getRouteKey(),
-        Request.newBuilder().setOpenSession(open.setOpenId(context.getRandom().nextLong())),
+        Request.newBuilder().setOpenSession(open),
         operation.afterWrite(
             response -> operation.complete(converter.apply(response.getSessionOpened()))));
   }

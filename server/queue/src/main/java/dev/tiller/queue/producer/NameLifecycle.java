@@ -11,6 +11,8 @@ import dev.tiller.queue.rows.SessionRowOrBuilder;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ProducerNameMetrics;
 import dev.tiller.queue.runtime.ShardMetadata;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class NameLifecycle {
   /** Each send writes them again, as part of the row. */
   private static final int MAX_EPOCH_END_COUNT = 8;
+
+  private static final int MAX_EARLIER_OPEN_ID_COUNT = 4;
 
   private final ShardRow.Builder shardRow;
   private final int maxNameCount;
@@ -38,6 +42,12 @@ final class NameLifecycle {
   /** Returns the refusal of {@code open}, or null. {@code row} is null for an unknown name. */
   @Nullable Failure checkOpen(OpenSession open, @Nullable SessionRow row) {
     String name = open.getSession().getName();
+    if (row != null && row.getEarlierOpenIdsList().contains(open.getOpenId())) {
+      return Failures.create(
+          FailureCode.FENCED_EPOCH,
+          "an attempt of this open of producer \"%s\" succeeded, and epoch %d has fenced it since"
+              .formatted(name, row.getEpoch()));
+    }
     long previousEpoch = open.getPreviousEpoch();
     if (previousEpoch != 0
         && (row == null || previousEpoch < getFirstEpoch(row) || previousEpoch > row.getEpoch())) {
@@ -109,6 +119,18 @@ final class NameLifecycle {
             .setEpoch(epoch)
             .setFirstEpoch(getFirstEpoch(row))
             .setFirstEpochEstimated(isFirstEpochEstimated(row));
+  }
+
+  /** Lets {@link #checkOpen} refuse a retry of the open of {@code row}, which has been fenced. */
+  static void recordEarlierOpen(SessionRow row, SessionRow.Builder newRow) {
+    List<Long> ids = new ArrayList<>(row.getEarlierOpenIdsList());
+    if (row.getOpenId() != 0) {
+      ids.add(row.getOpenId());
+    }
+    newRow
+        .clearEarlierOpenIds()
+        .addAllEarlierOpenIds(
+            ids.subList(Math.max(0, ids.size() - MAX_EARLIER_OPEN_ID_COUNT), ids.size()));
   }
 
   /** Returns null if the epoch of {@code close} has certainly not stored its sequence. */

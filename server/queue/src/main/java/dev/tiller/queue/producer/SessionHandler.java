@@ -1,6 +1,7 @@
 package dev.tiller.queue.producer;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
@@ -168,6 +169,9 @@ public final class SessionHandler {
     }
     tickets.recordWrite(id.getRouteKey());
     SessionRow.Builder newRow = names.startEpoch(open, row);
+    if (row != null && runtime.catalog.hasFeatureLevel(FeatureLevel.V5)) {
+      NameLifecycle.recordEarlierOpen(row, newRow);
+    }
     newRow.setOpenNumber(openSigner.createOpenNumber(session, newRow.getEpoch()));
     return writeNamedSession(call, id, session, newRow);
   }

@@ -110,6 +110,7 @@ public final class QueueRowRewriter implements RowRewriter {
         .clearLostEpoch()
         .clearFenced()
         .clearOpenId()
+        .clearEarlierOpenIds()
         .clearOpenNumber()
         .build();
   }

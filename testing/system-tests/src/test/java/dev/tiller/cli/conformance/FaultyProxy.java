@@ -106,6 +106,11 @@ final class FaultyProxy implements AutoCloseable {
         };
   }
 
+  /** Runs {@code listener} before each request is forwarded. */
+  void setRequestListener(Consumer<Request> listener) {
+    requestListener = listener;
+  }
+
   void repeatRequestsContaining(String text) {
     requests.stream().filter(request -> request.body().contains(text)).forEach(this::repeatRequest);
   }

@@ -3,12 +3,14 @@ package dev.tiller.cli.conformance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Message;
+import dev.tiller.client.NamedProducer;
 import dev.tiller.client.admin.QueueOptions;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What the HTTP clients do while the broker behind their only URL cannot serve them. */
@@ -42,6 +44,47 @@ class OutageConformanceTest extends ConformanceFixture {
           assertThat(driver.sendMessages(input.createInput("k", "b"))).containsExactly("SAVED");
           output.waitForStoredCount(2);
         });
+  }
+
+  @Test
+  void retriesOfAnOpenShareAnEpoch() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          long epoch = observer.getLowLevelClient().openProducer(queue.name).join().epoch();
+          dropResponseOfOpen(proxy);
+
+          assertThat(driver.openProducer(queue.name, 0))
+              .containsExactly(String.valueOf(epoch + 1), "1");
+        });
+  }
+
+  @Test
+  void retryOfAnOpenDoesNotFenceALaterOpen() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          dropResponseOfOpen(proxy);
+          CompletableFuture<NamedProducer> holder = new CompletableFuture<>();
+          proxy.setRequestListener(
+              request -> {
+                if (proxy.getRequests().size() == 3) {
+                  holder.complete(observer.openProducer(queue.name));
+                }
+              });
+
+          assertThat(driver.openProducer(queue.name, 0)).containsExactly("OUTCOME_UNKNOWN");
+          holder.join().send(queue.name, "k", new byte[0]).join();
+        });
+  }
+
+  /** The first request only fetches a ticket. */
+  private static void dropResponseOfOpen(FaultyProxy proxy) {
+    proxy.setActions(
+        "/open",
+        FaultyProxy.Action.FORWARD,
+        FaultyProxy.Action.DROP_RESPONSE,
+        FaultyProxy.Action.FORWARD);
   }
 
   @Test
