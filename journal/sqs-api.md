@@ -14,7 +14,7 @@ The options that were not chosen were rejected by reasoning, unless a number is 
 | Where SQS's own attributes live | In the queue's catalog record, and in the answer to a name lookup, so that sends need no controller | A read from the controller per send puts it in the data path. A cache in the gateway would apply a changed delay late. |
 | Several messages of a group in one receive | Never | A key's commits must be in order, and `sqs-consumer` handles a batch concurrently. Holding an early delete in the gateway would answer it before it is durable. |
 | A shorter visibility timeout | A renewal that may move the deadline backwards. Its late copy can only end a lease early. | A nack with a delay ends the lease, so the `DeleteMessage` that may follow would be refused. |
-| Last attempts | Not isolated on queues that SQS configures | An SQS consumer fails by letting the timeout pass, which Tiller takes for a crash. Failed messages would reach the dead-letter queue at one per visibility timeout, and could be received once more than `maxReceiveCount`. |
+| Last attempts | Not isolated on queues that SQS creates | An SQS consumer fails by letting the timeout pass, which Tiller takes for a crash. Failed messages would reach the dead-letter queue at one per visibility timeout, and could be received once more than `maxReceiveCount`. |
 | A transient failure of one batch entry | The request fails with a 5xx, which the SDK repeats under the same invocation ID | In `Failed`, the application repeats the entry under a new ID, and may store it twice. |
 | The record of a retry on a standard queue | One per batch and group: a hash of the invocation ID, the entries' IDs and their digests | With the IDs alone, a caller that reuses one header would lose messages. |
 | The time of a queue's last change | The earlier of the request's date and the controller's clock | With the controller's clock, a caller that is 2 s slow cannot configure the queue that it has just created. With the caller's, a fast one excludes everyone else. |

@@ -32,7 +32,6 @@ final class MoveTaskRunner {
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
   private int stepFailureCount;
   private int reportFailureCount;
-  private long skippedCount;
   private String skipReason = "another consumer had received them";
 
   MoveTaskRunner(TillerClient client, String source, long runnerId) {
@@ -59,6 +58,9 @@ final class MoveTaskRunner {
   /** Continues {@code task} from its cursor. The future completes when this runner has stopped. */
   CompletableFuture<?> runTask(MoveTask task) {
     progress.mergeFrom(task);
+    if (task.getSkippedCount() > 0) {
+      skipReason = "they had no usable destination, or another consumer had received them";
+    }
     onRecord(task, 0);
     return ended;
   }
@@ -100,7 +102,8 @@ final class MoveTaskRunner {
 
   private void recordStep(RedriveResult result) {
     progress.setMovedCount(progress.getMovedCount() + result.movedCount());
-    skippedCount += result.skippedCount();
+    long skippedCount = progress.getSkippedCount() + result.skippedCount();
+    progress.setSkippedCount(skippedCount);
     SqsException failure =
         result.failure() == null ? null : SqsException.fromFailure(result.failure());
     String cursor = result.cursor();

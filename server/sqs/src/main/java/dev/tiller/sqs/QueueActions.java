@@ -71,9 +71,6 @@ final class QueueActions {
     Map<String, String> attributes =
         request.parameters().allowOnly("QueueUrl", "Attributes").getTextMap("Attributes");
     QueueChanges.Builder changes = QueueAttributes.parseAttributes(request.getQueue(), attributes);
-    if (changes.hasDeadLetterQueue()) {
-      changes.getSqsBuilder().setIsolationDisabled(true);
-    }
     return updateQueue(request, changes, request.requireAdminDateMs());
   }
 

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,6 +157,24 @@ class MessagingTest {
       queue.awaitMessage();
     }
     assertThat(queue.getCounts()).containsExactly(0, 5, 0);
+  }
+
+  @Test
+  void nativeQueueKeepsItsIsolatedAttemptsWithARedrivePolicy() {
+    String name = UUID.randomUUID().toString();
+    client.getAdminClient().createQueue(name, QueueOptions.DEFAULT).join();
+    TestQueue queue =
+        new TestQueue(sqs, name, sqs.getQueueUrl(get -> get.queueName(name)).queueUrl());
+    queue.setAttributes("RedrivePolicy", TestQueue.createStandard(sqs).formatRedrivePolicy(2));
+    queue.sendMessage("crashes its worker");
+    ReceiveOptions options = ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT);
+
+    client
+        .getLowLevelClient()
+        .receive(name, options.withLeaseDuration(Duration.ofMillis(500)))
+        .join();
+
+    assertThat(client.getLowLevelClient().receive(name, options).join().get(0).isolated()).isTrue();
   }
 
   @Test

@@ -76,6 +76,27 @@ class MoveTaskTest {
   }
 
   @Test
+  void repeatedStartKeepsTheCountOfMessagesLeftBehind() {
+    TestQueue origin =
+        TestQueue.createStandard(sqs, "RedrivePolicy", source.formatRedrivePolicy(1));
+    for (int index = 0; index < 4; index++) {
+      origin.sendMessage("fails");
+      origin.changeVisibility(origin.awaitMessage().receiptHandle(), 0);
+    }
+    // These have no source queue, and their random keys spread them among the dead letters.
+    IntStream.range(0, 20).forEach(index -> source.sendMessage("direct"));
+    await().atMost(Duration.ofSeconds(60)).until(() -> source.getCounts().get(0) == 24);
+    String body = "{'SourceArn': '%s', 'MaxNumberOfMessagesPerSecond': 1}".formatted(sourceArn);
+    String[] header = {"amz-sdk-invocation-id", UUID.randomUUID().toString()};
+    RawCaller.callAction("StartMessageMoveTask", body, header);
+    await().atMost(Duration.ofSeconds(60)).until(() -> origin.getCounts().get(0) >= 2);
+
+    RawCaller.callAction("StartMessageMoveTask", body, header);
+
+    assertThat(awaitStatus("FAILED").failureReason()).startsWith("20 messages were not moved");
+  }
+
+  @Test
   void missingQueueOrTaskIsNotFound() {
     assertThatThrownBy(
             () ->

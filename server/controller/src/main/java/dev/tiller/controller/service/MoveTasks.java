@@ -106,7 +106,10 @@ final class MoveTasks {
         Validation.checkRange(
             "the length of cursor", report.getCursor().length(), 0, MAX_CURSOR_LENGTH));
     MoveTask.Builder changed =
-        task.toBuilder().setMovedCount(report.getMovedCount()).setReportedAtMs(nowMs);
+        task.toBuilder()
+            .setMovedCount(report.getMovedCount())
+            .setSkippedCount(report.getSkippedCount())
+            .setReportedAtMs(nowMs);
     if (isActive(report.getStatus())) {
       return changed.setCursor(report.getCursor()).build();
     }

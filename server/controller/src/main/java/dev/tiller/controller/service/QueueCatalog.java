@@ -158,8 +158,12 @@ final class QueueCatalog {
     requireRight(principal, Principal.Right.CONSUME, request.getQueue());
     requireSqsLevel();
     QueueRecord existing = requireQueue(request.getQueue());
+    ChangeMoveTask.Builder change = request.toBuilder();
+    if (!metadata.hasFeatureLevel(FeatureLevel.V5)) {
+      change.getTaskBuilder().clearSkippedCount();
+    }
     List<MoveTask> tasks =
-        MoveTasks.changeTasks(existing.getMoveTasksList(), request, loop.getWallClockMs());
+        MoveTasks.changeTasks(existing.getMoveTasksList(), change.build(), loop.getWallClockMs());
     QueueRecord updated = existing.toBuilder().clearMoveTasks().addAllMoveTasks(tasks).build();
     if (tasks.size() > existing.getMoveTasksCount()) {
       store.checkGrowth(existing, updated);
