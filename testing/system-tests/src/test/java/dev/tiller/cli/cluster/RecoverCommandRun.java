@@ -45,7 +45,10 @@ public record RecoverCommandRun(int exitCode, String output, String errorOutput)
             "--timeout=3m",
             "--yes",
             "--json");
-    return run.parseResult();
+    JsonNode result = run.parseResult();
+    // The restore continues only with the same replica count.
+    assertThat(run.errorOutput()).containsPattern("continue with: .* --replicas 3");
+    return result;
   }
 
   /** Requires success, and returns the JSON result. */
