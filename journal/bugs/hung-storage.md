@@ -20,6 +20,8 @@ the reader threads, and every admitted byte counted as used until the next measu
 A first version only transferred leaderships. In the simulator, a leader with hung reads could not read its last uncommitted entry for any follower, so no
 transfer completed, and the follower that lagged for the same reason kept it from halting. A hung leader that cannot commit now steps down.
 
+Another model tester found that the halted process stayed, with its ports open, until the flush returned: `Runtime.halt` runs RocksDB's static destructors, which join its threads. A halt now calls `_exit`.
+
 | Option | Why not |
 |---|---|
 | The age of the writer's oldest task | A flush of 192 MiB at 4 MiB/s takes 48 s and must finish. |
@@ -35,4 +37,4 @@ A broker that cannot halt stays degraded.
 
 **Cost.** One thread per broker, two atomic increments per batch of reads, and a query of RocksDB's counters per tick while the writer is busy.
 
-**Tests.** `HungStorageScenarioTest`, `StorageHangDetectorTest`, `StoreCountersTest.writeProgressChangesDuringASlowFlush`
+**Tests.** `HungDiskTest`, `HungStorageScenarioTest`, `StorageHangDetectorTest`, `StoreCountersTest.writeProgressChangesDuringASlowFlush`

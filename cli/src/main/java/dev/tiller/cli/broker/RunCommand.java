@@ -8,6 +8,7 @@ import dev.tiller.gateway.BrokerProbes;
 import dev.tiller.gateway.Gateway;
 import dev.tiller.settings.SettingOverrides;
 import dev.tiller.sqs.SqsApi;
+import dev.tiller.storage.file.SystemCalls;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -138,7 +139,7 @@ final class RunCommand implements Callable<Integer> {
               try {
                 flushLog.run();
               } finally {
-                Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+                SystemCalls.exitProcess(FATAL_ERROR_EXIT_CODE);
               }
             });
     server.monitorLogOutput(() -> BackgroundAppender.getOutputDelayMs(logging));

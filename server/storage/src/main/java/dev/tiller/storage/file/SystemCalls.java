@@ -51,6 +51,20 @@ public final class SystemCalls {
     return checkResult(Objects.requireNonNull(LIBRARY).getFunction(name).invokeLong(arguments));
   }
 
+  /**
+   * Ends the process at once, even without {@link #isAvailable}. {@link Runtime#halt} alone runs
+   * RocksDB's static destructors, which wait for a flush that may hang.
+   */
+  public static void exitProcess(int status) {
+    try {
+      if (LIBRARY != null) {
+        LIBRARY.getFunction("_exit").invokeVoid(new Object[] {status});
+      }
+    } finally {
+      Runtime.getRuntime().halt(status);
+    }
+  }
+
   /** A successful call may change {@code errno} too, so only its result shows a failure. */
   private static long checkResult(long result) {
     if (result < 0) {
