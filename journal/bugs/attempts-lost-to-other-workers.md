@@ -10,5 +10,8 @@
 
 Starting the process by the lease count, and leaving the rest to its heartbeat, would not do: the handlers that need the process also delay the heartbeat.
 
+**Open.** While a TypeScript handler blocks the event loop, the reply to another pending receive stays unread, so its leases are not renewed and can use an attempt.
+The renewal thread would have to make every receive, including those that share a commit's request, with its own failover and cluster check. That was not built. `isolation.test.js` has the case as a `todo`.
+
 **Cost.** An isolated attempt pauses all workers of its client for up to 10 s. A Python client with over five leases per second of their duration runs the process even if its handlers are fast,
 and encodes its leases once per receive.
