@@ -139,7 +139,7 @@ final class QueueShard implements KeyListener {
         new TransferReceiver(runtime, sources, outbox, holds, writer, admission, growth);
     TopicExpander topics = new TopicExpander(runtime, writer, admission, loadSampler);
     producers = new Producers(runtime, metadata, outbox, writer, admission, topics);
-    retirer = new ShardRetirer(runtime, metadata, producers.trimmer::trimShardSessions);
+
     RecordTrimmer recordTrimmer = new RecordTrimmer(runtime, metadata);
     idempotentSends =
         new IdempotentSendHandler(
@@ -155,20 +155,9 @@ final class QueueShard implements KeyListener {
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
+    retirer = new ShardRetirer(runtime, metadata, this::deleteUnusedRows);
     KeyActivity activity = new KeyActivity(runtime);
-    StateSweepScheduler stateSweeps =
-        new StateSweepScheduler(
-            runtime,
-            metadata,
-            legacyDelays,
-            new StateSweeper(
-                runtime,
-                metadata,
-                keys,
-                states,
-                editor.getTails(),
-                writer.getDelayedMessages(),
-                activity));
+    StateSweepScheduler stateSweeps = createStateSweeps(activity);
     commitWriter =
         new CommitWriter(
             runtime.store, keys, states, activity, leases, writer, outbox.getPrepares());
@@ -193,6 +182,25 @@ final class QueueShard implements KeyListener {
     handlers = new RequestHandlers(runtime);
     registerHandlers();
     tickTimer = runtime.createTimer(this::onTick);
+  }
+
+  private StateSweepScheduler createStateSweeps(KeyActivity activity) {
+    StateSweeper sweeper =
+        new StateSweeper(
+            runtime,
+            metadata,
+            keys,
+            states,
+            editor.getTails(),
+            writer.getDelayedMessages(),
+            activity);
+    return new StateSweepScheduler(runtime, metadata, legacyDelays, sweeper);
+  }
+
+  /** Deletes the rows that would keep a shard without queues from merging. */
+  private void deleteUnusedRows() {
+    producers.trimmer.trimShardSessions();
+    isolationLocks.deleteEndedLocks();
   }
 
   /** Adds the last components. */

@@ -10,6 +10,7 @@ import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
@@ -54,6 +55,18 @@ class IsolationLockTest {
     cluster.loop.advanceMs(RETRY_MS);
 
     assertThat(waiter.takeOnlyGrant().getAttempt()).isEqualTo(2);
+  }
+
+  @Test
+  void shardsThatAreAskedToRetireKeepTheLocksOfAnActiveClaim() {
+    TestWorker holder = subscribeWorker(DISPATCH);
+    Grant heldGrant = holder.takeOnlyGrant();
+    assertThat(countLocksAfterRetirementQueries()).isEqualTo(2);
+
+    holder.commit(heldGrant);
+
+    assertThat(countLocksAfterRetirementQueries()).isZero();
+    assertThat(subscribeWorker(BILLING).takeOnlyGrant().getAttempt()).isEqualTo(2);
   }
 
   @Test
@@ -140,5 +153,19 @@ class IsolationLockTest {
             Subscribe.newBuilder().addQueueIds(queueId).setCredit(1).setLeaseMs(LEASE_MS));
     cluster.loop.advanceMs(50);
     return worker;
+  }
+
+  private long countLocksAfterRetirementQueries() {
+    for (TestShard shard : cluster.shards) {
+      Request.Builder request = Request.newBuilder();
+      request
+          .getTransferBuilder()
+          .getRetireShardBuilder()
+          .setStartKey(shard.range.start())
+          .setEndKey(shard.range.end());
+      cluster.submitRequest(shard.range.start(), request, TestPrincipal.BROKER);
+    }
+    cluster.loop.advanceMs(RETRY_MS);
+    return cluster.shards.stream().mapToLong(shard -> shard.countRows(Tables.ISOLATION_LOCK)).sum();
   }
 }

@@ -7,8 +7,6 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class RetirementTest {
   private final TestCluster cluster = new TestCluster();
@@ -24,9 +22,6 @@ class RetirementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The row of an isolation lock is never deleted",
-      withExceptions = AssertionFailedError.class)
   void shardWithOnlyAnEndedIsolationClaimIsEmpty() {
     long lockKey = TestCluster.getRouteKey(TestCluster.TRACKING, "lock");
     Request.Builder request = Request.newBuilder();

@@ -1,6 +1,9 @@
 package dev.tiller.queue.lease;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.wire.AcquireIsolationLock;
 import dev.tiller.protocol.wire.IsolationClaim;
 import dev.tiller.protocol.wire.Response;
@@ -11,8 +14,10 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +38,8 @@ public final class IsolationLocks {
 
   /** The locks whose row is being read, checked or written. Other claims are refused meanwhile. */
   private final Set<RowKey> contendedLocks = new HashSet<>();
+
+  private boolean deleting;
 
   /** Creates the handler of one shard's locks and claims. */
   public IsolationLocks(ShardRuntime runtime, KeyTable keys, IsolatedAttempts attempts) {
@@ -95,12 +102,64 @@ public final class IsolationLocks {
         });
   }
 
+  /** Deletes the locks whose claims have ended, so that a shard without queues can merge. */
+  public void deleteEndedLocks() {
+    if (!deleting) {
+      deleting = true;
+      TableScan.scanTable(
+          runtime,
+          Tables.ISOLATION_LOCK,
+          runtime.range,
+          (rows, continuation) -> {
+            DependentTask checks = new DependentTask();
+            for (Row row : rows) {
+              checks.addDependency();
+              deleteLockIfEnded(row.key(), checks::resolveDependency);
+            }
+            checks.start(continuation);
+          },
+          () -> deleting = false);
+    }
+  }
+
+  private void deleteLockIfEnded(RowKey lock, Runnable onFinished) {
+    if (!contendedLocks.add(lock)) {
+      onFinished.run();
+      return;
+    }
+    Runnable finish =
+        () -> {
+          contendedLocks.remove(lock);
+          onFinished.run();
+        };
+    // Another claim may have got the lock since the scan.
+    runtime.store.get(
+        lock,
+        value ->
+            checkClaim(
+                RowCodec.parseRow(IsolationClaim.parser(), requireNonNull(value)),
+                response -> {
+                  if (response.hasFailure() || response.getTransfer().getLockHeld()) {
+                    finish.run();
+                  } else {
+                    runtime.store.delete(lock);
+                    runtime.store.afterCommit(finish);
+                  }
+                }));
+  }
+
+  private void checkClaim(IsolationClaim claim, ResponseHandler handler) {
+    runtime.callTransfer(
+        claim.getRouteKey(),
+        TransferRequest.newBuilder().setCheckIsolationClaim(claim),
+        IsolatedAttempts.LOCK_TIMEOUT_MS,
+        handler);
+  }
+
   private void replaceClaimIfEnded(
       Call call, RowKey lock, IsolationClaim previous, IsolationClaim claim) {
-    runtime.callTransfer(
-        previous.getRouteKey(),
-        TransferRequest.newBuilder().setCheckIsolationClaim(previous),
-        IsolatedAttempts.LOCK_TIMEOUT_MS,
+    checkClaim(
+        previous,
         response -> {
           if (response.hasFailure()) {
             contendedLocks.remove(lock);
