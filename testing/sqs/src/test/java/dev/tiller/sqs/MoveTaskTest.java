@@ -93,7 +93,8 @@ class MoveTaskTest {
 
     RawCaller.callAction("StartMessageMoveTask", body, header);
 
-    assertThat(awaitStatus("FAILED").failureReason()).startsWith("20 messages were not moved");
+    // The new runner may also skip a message that the old one is moving.
+    assertThat(awaitStatus("FAILED").failureReason()).matches("2[01] messages were not moved.*");
   }
 
   @Test

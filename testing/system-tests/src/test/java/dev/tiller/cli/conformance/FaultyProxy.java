@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ final class FaultyProxy implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Request> requests = new CopyOnWriteArrayList<>();
   private final Set<InetSocketAddress> peers = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable Runnable> successAction = new AtomicReference<>();
   private volatile Set<InetSocketAddress> refusedPeers = Set.of();
   private volatile Function<String, Action> policy = path -> Action.FORWARD;
   private volatile Consumer<Request> requestListener = request -> {};
@@ -106,9 +108,9 @@ final class FaultyProxy implements AutoCloseable {
         };
   }
 
-  /** Runs {@code listener} before each request is forwarded. */
-  void setRequestListener(Consumer<Request> listener) {
-    requestListener = listener;
+  /** Runs {@code action} instead of returning the next response with status 200. */
+  void dropNextSuccess(Runnable action) {
+    successAction.set(action);
   }
 
   void repeatRequestsContaining(String text) {
@@ -152,6 +154,11 @@ final class FaultyProxy implements AutoCloseable {
               exchange.getRequestURI().toString(),
               exchange.getRequestHeaders().getOrDefault(TIMERS_HEADER, List.of()),
               body);
+      Runnable replacement = response.statusCode() == 200 ? successAction.getAndSet(null) : null;
+      if (replacement != null) {
+        replacement.run();
+        return;
+      }
       if (action == Action.FORWARD || action == Action.REPLACE_WITH_REFUSAL) {
         exchange
             .getResponseHeaders()

@@ -52,7 +52,7 @@ class OutageConformanceTest extends ConformanceFixture {
         TIMEOUT,
         (driver, proxy, queue) -> {
           long epoch = observer.getLowLevelClient().openProducer(queue.name).join().epoch();
-          dropResponseOfOpen(proxy);
+          proxy.dropNextSuccess(() -> {});
 
           assertThat(driver.openProducer(queue.name, 0))
               .containsExactly(String.valueOf(epoch + 1), "1");
@@ -64,27 +64,12 @@ class OutageConformanceTest extends ConformanceFixture {
     runThroughProxy(
         TIMEOUT,
         (driver, proxy, queue) -> {
-          dropResponseOfOpen(proxy);
           CompletableFuture<NamedProducer> holder = new CompletableFuture<>();
-          proxy.setRequestListener(
-              request -> {
-                if (proxy.getRequests().size() == 3) {
-                  holder.complete(observer.openProducer(queue.name));
-                }
-              });
+          proxy.dropNextSuccess(() -> holder.complete(observer.openProducer(queue.name)));
 
           assertThat(driver.openProducer(queue.name, 0)).containsExactly("OUTCOME_UNKNOWN");
           holder.join().send(queue.name, "k", new byte[0]).join();
         });
-  }
-
-  /** The first request only fetches a ticket. */
-  private static void dropResponseOfOpen(FaultyProxy proxy) {
-    proxy.setActions(
-        "/open",
-        FaultyProxy.Action.FORWARD,
-        FaultyProxy.Action.DROP_RESPONSE,
-        FaultyProxy.Action.FORWARD);
   }
 
   @Test
