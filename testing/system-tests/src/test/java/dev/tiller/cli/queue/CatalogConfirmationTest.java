@@ -1,5 +1,6 @@
 package dev.tiller.cli.queue;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.admin.AdminClient;
@@ -11,13 +12,16 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Applies a file to a simulated cluster whose shards learn of no change. */
+/** Applies a file to a simulated cluster step by step. */
 class CatalogConfirmationTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(new Scheduler(1, null), new SimpleMeterRegistry(), Map.of());
@@ -46,11 +50,31 @@ class CatalogConfirmationTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "No request creates a topic with its subscriptions",
+      withExceptions = AssertionError.class)
+  void newTopicAcceptsNoSendBeforeItHasItsSubscriptions() throws IOException {
+    applyCatalog("{'queues': [{'name': 'billing'}]}");
+
+    planCatalog("{'topics': [{'name': 'events', 'subscriptions': [{'queue': 'billing'}]}]}")
+        .get(0)
+        .write()
+        .get()
+        .join();
+
+    assertThat(admin.getTopicAdmin().getTopic("events").join().subscriptions()).hasSize(1);
+  }
+
   private void applyCatalog(String catalog) throws IOException {
-    Path file = Files.writeString(directory.resolve("catalog.json"), catalog.replace('\'', '"'));
-    for (CatalogPlan.Step step : CatalogPlan.planSteps(admin, CatalogFile.readFile(file))) {
+    for (CatalogPlan.Step step : planCatalog(catalog)) {
       step.write().get().join();
     }
+  }
+
+  private List<CatalogPlan.Step> planCatalog(String catalog) throws IOException {
+    Path file = Files.writeString(directory.resolve("catalog.json"), catalog.replace('\'', '"'));
+    return CatalogPlan.planSteps(admin, CatalogFile.readFile(file));
   }
 
   /** Each call runs the simulation until its future is done. */
