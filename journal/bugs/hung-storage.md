@@ -33,7 +33,7 @@ Another model tester found that the halted process stayed, with its ports open, 
 | The whole `/safe-to-stop` check | It requires the broker's own replicas to be complete, which a hung store prevents. |
 
 **Limits.** A disk on which two consecutive syncs take over 30 s counts as hung. A hung read beside others that complete only moves leaderships, and only if a leader waits for it.
-A broker that cannot halt stays degraded.
+A broker that cannot halt stays degraded. If all stores hang, a broker whose checkpoint comes over 20 s before those of its peers still halts; they then stay.
 
 **Cost.** One thread per broker, two atomic increments per batch of reads, and a query of RocksDB's counters per tick while the writer is busy.
 

@@ -9,7 +9,7 @@ import java.util.List;
  * it for snapshots, splits and merges, and the log would fill its volume.
  *
  * <p>It halts only if each of its shards keeps a quorum without it. Hung peers do not count, so a
- * fault that hits all disks halts no broker. Owned by the agent's loop.
+ * fault that hits all disks leaves every shard a quorum. Owned by the agent's loop.
  */
 final class StorageWatchdog {
   private static final int CHECK_INTERVAL_MS = 1000;

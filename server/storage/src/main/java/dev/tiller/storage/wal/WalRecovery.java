@@ -185,7 +185,7 @@ final class WalRecovery {
       long partEnd = Math.min(endPosition, segment.getEndPosition());
       while (position < partEnd) {
         int length = (int) Math.min(buffer.capacity(), partEnd - position);
-        files.readBlocks(segment, position, buffer.clear().limit(length));
+        file.read(buffer.clear().limit(length), position - segment.startPosition());
         file.write(buffer.clear().limit(length), position - segment.startPosition());
         position += length;
       }

@@ -23,7 +23,9 @@ class StoreCountersTest {
     try (CheckpointStore store =
         RocksDbCheckpointStore.open(directory, SLOW_SETTINGS, new SimpleMeterRegistry())) {
       CheckpointBatch batch = new CheckpointBatch();
-      batch.put(copyFromUtf8("key"), ByteString.copyFrom(new byte[4 << 20]));
+      for (int index = 0; index < 1000; index++) {
+        batch.put(copyFromUtf8("key" + index), ByteString.copyFrom(new byte[4000]));
+      }
       store.write(batch);
 
       CompletableFuture<Void> flush = CompletableFuture.runAsync(store::flush);
@@ -33,6 +35,7 @@ class StoreCountersTest {
       flush.join();
     }
 
-    assertThat(progressValues).hasSizeGreaterThan(3);
+    // The flush has fewer syncs than this.
+    assertThat(progressValues).hasSizeGreaterThan(10);
   }
 }

@@ -104,6 +104,20 @@ class RecoveryLimitScenarioTest {
     assertThatSendIsSaved(pipeline);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A candidate starts its next term before the slow voter has flushed its vote",
+      withExceptions = AssertionFailedError.class)
+  void shardElectsALeaderAlthoughOneOfItsTwoRunningVotersHasASlowDisk() {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    List<SimulatedBroker> brokers = pipeline.listReplicas(INPUT);
+    brokers.get(1).setDiskDelayMs(2000);
+
+    brokers.get(0).crashProcess(true);
+
+    assertThatSendIsSaved(pipeline);
+  }
+
   private static void assertThatSendIsSaved(Pipeline pipeline) {
     CompletableFuture<?> send =
         pipeline.startApplication().client().openProducer().send(Pipeline.createMessage(KEY, "b"));
