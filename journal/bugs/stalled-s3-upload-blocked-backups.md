@@ -13,6 +13,7 @@ Three seconds of status 500 failed a backup as well.
 
 The shutdown still waits for the backup threads, since they use the store's snapshots.
 
-**Cost.** The archive has three more libraries. An endpoint that refuses connections is reported only after the retries.
+**Cost.** The archive has three more libraries. An endpoint that refuses connections is reported after 4 s.
+With the full retries, a restore from a wrong endpoint timed out without its cause, so the first read of a location has shorter ones.
 
 **Tests.** `S3FaultTest`: `stalledUploadEnds`, `cancelledUploadEndsAndIsDeleted` and `uploadOutlastsErrorsAndASuccessWithoutAnEntityTag`.

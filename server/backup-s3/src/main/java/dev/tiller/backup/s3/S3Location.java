@@ -46,6 +46,7 @@ final class S3Location implements BackupLocation {
   private final String bucket;
   private final String prefix;
   private final Duration attemptTimeout;
+  private volatile boolean hasSucceeded;
 
   /** Takes ownership of the clients. The {@code prefix} is empty or ends with a slash. */
   S3Location(
@@ -74,7 +75,7 @@ final class S3Location implements BackupLocation {
               GetObjectRequest.builder()
                   .bucket(bucket)
                   .key(prefix + path)
-                  .overrideConfiguration(createTimeouts(1));
+                  .overrideConfiguration(createReadConfiguration());
           if (offset > 0) {
             request.range("bytes=" + offset + "-");
           }
@@ -93,7 +94,7 @@ final class S3Location implements BackupLocation {
                             .bucket(bucket)
                             .prefix(prefix)
                             .delimiter("/")
-                            .overrideConfiguration(createTimeouts(1)))
+                            .overrideConfiguration(createReadConfiguration()))
                 .commonPrefixes()
                 .stream()
                 .map(
@@ -117,6 +118,13 @@ final class S3Location implements BackupLocation {
     return ("s3://" + bucket + "/" + prefix).replaceFirst("/$", "");
   }
 
+  /** A wrong endpoint must be reported with its cause before the command's request times out. */
+  private AwsRequestOverrideConfiguration createReadConfiguration() {
+    return hasSucceeded
+        ? createTimeouts(1)
+        : createTimeouts(1).toBuilder().addPlugin(Retries::limitToFirstRead).build();
+  }
+
   private AwsRequestOverrideConfiguration createTimeouts(int factor) {
     Duration timeout = attemptTimeout.multipliedBy(factor);
     return AwsRequestOverrideConfiguration.builder()
@@ -127,7 +135,9 @@ final class S3Location implements BackupLocation {
 
   private <T> T callServer(Supplier<T> request) throws IOException {
     try {
-      return request.get();
+      T result = request.get();
+      hasSucceeded = true;
+      return result;
     } catch (NoSuchKeyException e) {
       throw new NoSuchFileException(toString(), null, e.getMessage());
     } catch (InvalidObjectStateException e) {

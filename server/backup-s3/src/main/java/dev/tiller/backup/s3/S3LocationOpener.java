@@ -15,15 +15,12 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.retries.api.BackoffStrategy;
-import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
@@ -36,8 +33,6 @@ public final class S3LocationOpener implements LocationOpener {
   /** Has no user information, which a log line could show. */
   private static final Pattern ENDPOINT =
       Pattern.compile("https?://([\\w.-]+|\\[[0-9a-fA-F:]+])(:\\d{1,5})?(/[\\w./-]*)?");
-
-  private static final int MAX_ATTEMPTS = 8;
 
   private final Duration attemptTimeout;
 
@@ -78,7 +73,7 @@ public final class S3LocationOpener implements LocationOpener {
                 configuration ->
                     configuration
                         .defaultProfileFile(ProfileFile.aggregator().build())
-                        .retryStrategy(createRetryStrategy())
+                        .retryStrategy(Retries.createDefault())
                         .addExecutionInterceptor(new ResponseCheck()))
             .httpClient(httpClient)
             .forcePathStyle(true)
@@ -88,18 +83,6 @@ public final class S3LocationOpener implements LocationOpener {
             .build();
     String prefix = url.group(2) == null || url.group(2).isEmpty() ? "" : url.group(2) + "/";
     return new S3Location(client, httpClient, url.group(1), prefix, attemptTimeout);
-  }
-
-  /** Retries for 8 to 16 s. */
-  private static RetryStrategy createRetryStrategy() {
-    BackoffStrategy backoff =
-        BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(200), Duration.ofSeconds(5));
-    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
-        .maxAttempts(MAX_ATTEMPTS)
-        .backoffStrategy(backoff)
-        .throttlingBackoffStrategy(backoff)
-        .circuitBreakerEnabled(false)
-        .build();
   }
 
   private static AwsCredentials toCredentials(S3Credentials credentials) {

@@ -164,6 +164,19 @@ class S3FaultTest {
     assertThat(responses).isEmpty();
   }
 
+  /** The attempt count shows which retries applied. */
+  @Test
+  void firstReadFailsWithItsCauseAfterTheShortRetries() {
+    for (int attempt = 0; attempt < 9; attempt++) {
+      addResponse(200, "");
+    }
+
+    try (BackupLocation location = openLocation(LONG_TIMEOUT)) {
+      assertThatThrownBy(location::listDirectories).hasMessageContaining("lacks IsTruncated");
+    }
+    assertThat(responses).isEmpty();
+  }
+
   @Test
   void archivedFileIsReportedAsSuch() {
     addResponse(403, "<Error><Code>InvalidObjectState</Code></Error>");
