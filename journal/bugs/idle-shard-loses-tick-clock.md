@@ -14,10 +14,10 @@ leader, which is right for a minimum but not for a deduplication ID, whose five 
 | Message TTL, and the pace of its sweeps | Tick clock | An expired message is delivered | Logged every tick while such messages wait |
 | State TTL | Tick clock | A later deletion | Logged every 10 s |
 | Idempotency window | Tick and wall clock | A later trim | Unchanged: logged every 10 s |
-| SQS deduplication ID | Tick clock | **A new message is dropped** | It also ends when both the request's date and the leader's wall clock say so |
+| SQS deduplication ID | Tick clock | **A new message is dropped** | For an earlier leader's record, wall clocks can end it too |
 | Sessions, `min_idle_ms`, revocations, receipts | Tick clock | Rows stay longer; a lower bound is lower | Unchanged |
 
-Using the leader's wall clock alone for the ID was rejected: one jump would store a real duplicate. With two clocks, the ID is shortened only if both jump. It still lasts too long after
+Using the leader's wall clock alone for the ID was rejected: one jump would store a real duplicate. The first fix required the request's date to agree, which [was not enough](clock-jump-ends-deduplication-id.md). The ID still lasts too long after
 an outage if the sender's clock is behind the broker's, or the broker's behind the sender's, by at most that difference.
 
 **Cost.** Two empty log entries a second for an otherwise idle shard with waiting messages that have a TTL.

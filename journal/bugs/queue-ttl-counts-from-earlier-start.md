@@ -16,6 +16,8 @@ the queue has had a TTL without a gap. A shard clears it before it confirms the 
 | Restart the TTL with every leader or change of settings | Safe, but shortening a TTL would no longer count the time already waited. |
 
 Rows of 0.4 need no migration: the new start of a message is never earlier than the old one. A stale start is cleared by the first leader of the new release.
+It can be later, which a model tester showed: 0.4 set the start only at a sweep, so its messages can outlive the queue's TTL by a quarter, at most an hour. Such a row equals that of a TTL that was removed and
+set again, so trusting the message's own tick would bring the loss back.
 
 **Cost.** A new leader scans its queue rows once more, and confirms no change before that ends. Setting a TTL gets `UNAVAILABLE` while a shard of the
 queue has not confirmed the previous change. While a broker of 0.4 leads the shard or the controller, the old behaviour remains possible.

@@ -9,6 +9,7 @@ an empty one, and searched all queues again for the next. The sweep of messages 
 **Fixes.** Sweeps go on while a key may hide a message with its own TTL: it has several, and its head arrived before the last such message. Counting every key with several messages
 would have swept a lasting backlog for ever. A queue without states now costs one read, the pause follows only full pages, and small removals share one wait for a commit.
 
-**Cost.** A parked head in front of such a message keeps its queue's sweeps running. Queues are still swept one at a time, so each with states costs a commit's latency.
+**Cost.** At first, one short TTL kept an older backlog swept at every tick, which a model tester noticed. Such sweeps now rest until a message leaves
+(`sweepsRestWhileNoHeadLeavesThatCouldHideAnExpiredMessage`), so they run only while that backlog is being consumed. Queues are still swept one at a time, so each with states costs a commit's latency.
 
 **Tests.** `MessageTtlTest.messageThatExpiredBehindItsHeadLeavesWithoutAWorker`; `StateTtlTest.thousandsOfQueuesWithoutStatesDelayNoDeletion`.

@@ -17,4 +17,7 @@ timers without a name too.
 **Cost.** Python and TypeScript workers of 0.4 know timers but declare nothing. They get them until feature level 5 and are refused afterwards, so they must be upgraded before the finalization.
 Until then, those of 0.3 still get timers too. A queue whose consumers all lack support stops at its first due timer.
 
+The gateway first trusted its cached feature level, and a model tester got timers for 30 s after the finalization. A receive of such a worker that is granted a timer now asks for the level, which costs one request
+(`UpgradeScenarioTest.workerOfUnknownReleaseGetsTimersOnlyUntilTheUpgrade`).
+
 **Tests.** `TimerTest.workerThatKnowsNoTimersIsRefusedAndLeavesTheTimerToOthers`, which replaces a test that required the old behaviour, and `HttpTimerTest.workerThatDoesNotDeclareTimersIsRefused`.

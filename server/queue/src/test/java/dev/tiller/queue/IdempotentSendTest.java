@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdempotentSendTest {
   private static final long WINDOW_MS = 10_000;
@@ -242,6 +244,36 @@ class IdempotentSendTest {
 
     editIdempotency(message).setCreatedAtMs(createdAtMs + 6000);
     assertThat(sendMessage(message).getDuplicate()).isFalse();
+    assertThat(sendMessage(message).getDuplicate()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clockJumpThatTheSenderAdoptsDoesNotEndAnExactWindow(boolean failsOver) {
+    OutgoingMessage.Builder message = createSend("key", "a");
+    editIdempotency(message).setExactWindowMs(5000);
+    sendMessage(message);
+    if (failsOver) {
+      cluster.failOver(DISPATCH);
+    }
+
+    cluster.loop.shiftWallClock(6000);
+    editIdempotency(message).setCreatedAtMs(cluster.loop.getWallClockMs());
+
+    assertThat(sendMessage(message).getDuplicate()).isTrue();
+  }
+
+  @Test
+  void slowSenderDoesNotShortenAnExactWindowThatExceedsTheQueuesWindow() {
+    OutgoingMessage.Builder message = createSend("key", "a");
+    cluster.loop.advanceMs(240_000);
+    editIdempotency(message).setExactWindowMs(300_000);
+    sendMessage(message);
+    cluster.loop.advanceMs(100_000);
+    cluster.failOver(DISPATCH);
+
+    editIdempotency(message).setCreatedAtMs(cluster.loop.getWallClockMs());
+
     assertThat(sendMessage(message).getDuplicate()).isTrue();
   }
 

@@ -362,6 +362,23 @@ class MessageTtlTest {
   }
 
   @Test
+  void sweepsRestWhileNoHeadLeavesThatCouldHideAnExpiredMessage() {
+    sendMessages(
+        createExpiring("k", "a", 0),
+        createExpiring("k", "b", 0),
+        createExpiring("other", "c", 100));
+    cluster.loop.advanceMs(3000);
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.pauseScans(key -> key.table() == Tables.KEY);
+    long committedBatch = store.getCommittedBatch();
+
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(store.getCommittedBatch()).isEqualTo(committedBatch);
+    assertThat(store.resumeReads()).isZero();
+  }
+
+  @Test
   void ttlNeedsAValidValueAndFeatureLevel4() {
     TestProducer producer = cluster.openProducer(DISPATCH);
 

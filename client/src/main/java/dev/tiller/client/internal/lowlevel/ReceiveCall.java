@@ -2,6 +2,7 @@ package dev.tiller.client.internal.lowlevel;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.client.Delivery;
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientCall;
@@ -204,7 +205,35 @@ final class ReceiveCall implements SubscriptionListener, Resource {
   public boolean acceptsTimers() {
     return timerSupport == TimerSupport.SUPPORTED
         || (timerSupport == TimerSupport.UNKNOWN
-            && context.getRouter().getFeatureLevel() < FeatureLevel.V5);
+            && context.getRouter().getFeatureLevel() < FeatureLevel.V5
+            && !context.getFeatureLevels().isConfirmed(FeatureLevel.V5));
+  }
+
+  /**
+   * Starts a check and returns true if a timer was granted by a cached feature level. If the level
+   * has risen or is unknown, the timer returns to its shard.
+   */
+  private boolean tryCheckTimerLevel() {
+    if (timerSupport != TimerSupport.UNKNOWN
+        || grants.values().stream().allMatch(grant -> grant.timerName().isEmpty())) {
+      return false;
+    }
+    context
+        .getFeatureLevels()
+        .requireLevel(
+            FeatureLevel.V5,
+            "the refusal of a timer",
+            context.getSettings().requestTimeoutMs() / 4,
+            failure -> {
+              if (failure == null || failure.getCode() != ErrorCode.UNSUPPORTED_VERSION) {
+                List<GrantView> timerGrants =
+                    grants.values().stream().filter(grant -> !grant.timerName().isEmpty()).toList();
+                timerGrants.forEach(grant -> grants.remove(createKeyId(grant)));
+                timerGrants.forEach(this::returnGrant);
+              }
+              completeOperation();
+            });
+    return true;
   }
 
   private void onWaitElapsed() {
@@ -316,6 +345,12 @@ final class ReceiveCall implements SubscriptionListener, Resource {
     }
     phase = Phase.FINISHED;
     timers.forEach(EventLoop.Timer::cancel);
+    if (!tryCheckTimerLevel()) {
+      completeOperation();
+    }
+  }
+
+  private void completeOperation() {
     isolateGrant();
     List<Delivery> deliveries = new ArrayList<>();
     for (GrantView grant : grants.values()) {

@@ -64,6 +64,7 @@ public final class MessageSweeper implements ShardComponent {
   private @Nullable List<Runnable> scanWaiters = new ArrayList<>();
 
   private boolean scanStarted;
+  private int pendingRemovalCount;
 
   /** Scans see every message that was stored before this tick, because its batch has committed. */
   private long committedTickMs;
@@ -96,6 +97,7 @@ public final class MessageSweeper implements ShardComponent {
         .entrySet()
         .removeIf(
             entry -> !ttlMsByQueue.containsKey(entry.getKey()) && entry.getValue().cursor == null);
+    ttlMsByQueue.keySet().removeIf(this::isAwaitingRemoval);
     ttlMsByQueue.forEach(this::startSweepIfDue);
     if (ttlMsByQueue.keySet().stream().anyMatch(this::mayHaveMessages)) {
       metadata.limitTickClockLag(runtime.timing.tickMs());
@@ -109,11 +111,44 @@ public final class MessageSweeper implements ShardComponent {
    */
   public void runAfterTtlRemovals(Runnable action) {
     if (scanWaiters == null) {
-      ttls.stopRemovedQueueTtls(action);
+      pendingRemovalCount++;
+      ttls.stopRemovedQueueTtls(
+          () -> {
+            pendingRemovalCount--;
+            action.run();
+          });
     } else {
       scanWaiters.add(() -> runAfterTtlRemovals(action));
       startScan();
     }
+  }
+
+  /** A confirmation covers the range before the split, so each child must inherit its effect. */
+  @Override
+  public boolean isReadyToSplit(List<Long> splitKeys) {
+    return pendingRemovalCount == 0 && (scanWaiters == null || scanWaiters.isEmpty());
+  }
+
+  /**
+   * Returns whether only messages behind unexpired heads can have a TTL, and no head has left since
+   * the sweep that found so.
+   */
+  private boolean isAwaitingRemoval(int queueId) {
+    Sweep last = lastSweeps.get(queueId);
+    QueueState queue = keys.getQueues().findLoadedQueue(queueId);
+    return last != null
+        && queue != null
+        && last.foundOnlyHiddenTtls
+        && ttls.getQueueTtlMs(queueId) == 0
+        && queue.getCounts().getMaxExpiryTickMs() < last.startTickMs
+        && countRemovals(queueId) == last.startRemovalCount;
+  }
+
+  private long countRemovals(int queueId) {
+    QueueState queue = keys.getQueues().findLoadedQueue(queueId);
+    return queue == null
+        ? Long.MIN_VALUE
+        : queue.getCounts().getStoredTotal() - queue.getCounts().getMessageCount();
   }
 
   private void startScan() {
@@ -205,6 +240,7 @@ public final class MessageSweeper implements ShardComponent {
     private final int queueId;
     private final long ttlMs;
     private final long queueTtlMs;
+    private final long startRemovalCount;
     private final long endNumber = metadata.getRow().getNextNumber();
     private final long startTickMs = metadata.getTickClockMs();
     private final long visibleTickMs = committedTickMs;
@@ -218,8 +254,14 @@ public final class MessageSweeper implements ShardComponent {
     /** The pass has left a key whose messages with their own TTL a later pass must remove. */
     private boolean hasRemainingTtls;
 
+    /** The pass was complete, and every own TTL had passed before it. */
+    private boolean foundOnlyHiddenTtls;
+
     /** The pass has visited the messages of the tail that may have expired. */
     private boolean tailVisited;
+
+    /** A full disk has kept the pass from a part of the tail. */
+    private boolean tailSkipped;
 
     private int pageStepCount;
     private long pauseMs;
@@ -228,6 +270,7 @@ public final class MessageSweeper implements ShardComponent {
       this.queueId = queueId;
       this.ttlMs = ttlMs;
       queueTtlMs = ttls.getQueueTtlMs(queueId);
+      startRemovalCount = countRemovals(queueId);
       cursor = RowKey.of(Tables.KEY, runtime.getQueueRange(queueId).start());
     }
 
@@ -250,10 +293,10 @@ public final class MessageSweeper implements ShardComponent {
         incomplete |= blocked;
         return !blocked;
       }
-      if (entry.queue.getCounts().getMinMessageTtlMs() == 0) {
+      if (!ttls.mayPrecedeOwnTtl(entry.queue, message)) {
         return false;
       }
-      hasRemainingTtls |= runtime.store.isDiskFull();
+      tailSkipped |= runtime.store.isDiskFull();
       return !runtime.store.isDiskFull();
     }
 
@@ -402,12 +445,14 @@ public final class MessageSweeper implements ShardComponent {
       if (counts.getMinMessageTtlMs() == 0
           || counts.getMaxExpiryTickMs() >= startTickMs
           || incomplete
-          || hasRemainingTtls
+          || tailSkipped
           || runtime.catalog.isDeleted(queueId)) {
         return;
       }
       if (counts.getMaxExpiryTickMs() >= visibleTickMs) {
         runtime.store.afterCommit(() -> committedTickMs = Math.max(committedTickMs, startTickMs));
+      } else if (hasRemainingTtls) {
+        foundOnlyHiddenTtls = true;
       } else {
         keys.getQueues().editCounts(queue).clearMinMessageTtlMs().clearMaxExpiryTickMs();
         runtime.store.requestCommit();

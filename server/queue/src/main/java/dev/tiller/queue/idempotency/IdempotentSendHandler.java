@@ -261,11 +261,7 @@ public final class IdempotentSendHandler {
           .setNumber(metadata.allocateNumbers(isBatch ? IdempotentSends.MAX_BATCH_ENTRY_COUNT : 1));
     }
 
-    /**
-     * A late copy of the send that made {@code record} is a duplicate at any age. An exact window
-     * is also a maximum, but the tick clock stops while there is no leader. So the window also ends
-     * once it has passed by both the sender's and the leader's wall clock.
-     */
+    /** A late copy of the send that made {@code record} is a duplicate at any age. */
     private boolean isReplaceable(IdempotencyRecordRow record, Idempotency idempotency) {
       long createdAtMs = idempotency.getCreatedAtMs();
       long windowMs = idempotency.getExactWindowMs();
@@ -275,8 +271,7 @@ public final class IdempotentSendHandler {
       if (windowMs == 0 || isRetry || (createdAtMs != 0 && createdAtMs <= record.getTimeMs())) {
         return false;
       }
-      return trimmer.isOlderThan(record, windowMs)
-          || Math.min(createdAtMs, runtime.loop.getWallClockMs()) - record.getTimeMs() > windowMs;
+      return trimmer.hasExactWindowEnded(record, windowMs, createdAtMs);
     }
 
     private IdempotentResult.Builder answerRepeat(
@@ -348,7 +343,8 @@ public final class IdempotentSendHandler {
       long createdAtMs = idempotency.getCreatedAtMs();
       return createdAtMs == 0
           ? nowMs
-          : Longs.constrainToRange(nowMs, createdAtMs, createdAtMs + windowMs);
+          : Longs.constrainToRange(
+              nowMs, createdAtMs, createdAtMs + Math.max(windowMs, idempotency.getExactWindowMs()));
     }
 
     private IdempotentResult.Builder storeMessage(int index, IdempotentResult.Builder receipt) {

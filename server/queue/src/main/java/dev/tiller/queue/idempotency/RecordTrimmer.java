@@ -1,5 +1,6 @@
 package dev.tiller.queue.idempotency;
 
+import com.google.common.primitives.Longs;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -44,12 +45,20 @@ public final class RecordTrimmer implements ShardComponent {
   /** The records that were replaced since the read of that page was requested. */
   private final Set<RowKey> replacedKeys = new HashSet<>();
 
+  /** The records of earlier leaders have lower numbers. */
+  private final long leaderStartNumber;
+
+  /** The wall clock minus the monotonic clock when this leader started. */
+  private final long startWallOffsetMs;
+
   private record Turn(int queueId, RowKey from) {}
 
   /** Creates a trimmer. */
   public RecordTrimmer(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
     this.metadata = metadata;
+    leaderStartNumber = metadata.getRow().getNextNumber();
+    startWallOffsetMs = runtime.loop.getWallClockMs() - runtime.loop.getMonotonicMs();
   }
 
   @Override
@@ -127,8 +136,20 @@ public final class RecordTrimmer implements ShardComponent {
             || !HorizonGaps.isInGap(row, createdAtMs));
   }
 
+  /**
+   * Returns whether a window that is also a maximum has ended for a send with {@code createdAtMs}.
+   * Wall clocks decide only for the time before this leader, of which the tick clock lacks the part
+   * without a leader. The sender's date alone proves nothing, since an SDK adopts a broker's time.
+   */
+  boolean hasExactWindowEnded(IdempotencyRecordRow record, long windowMs, long createdAtMs) {
+    long steadyWallMs = startWallOffsetMs + runtime.loop.getMonotonicMs();
+    long nowMs = Longs.min(createdAtMs, runtime.loop.getWallClockMs(), steadyWallMs);
+    return isOlderThan(record, windowMs)
+        || (record.getNumber() < leaderStartNumber && nowMs - record.getTimeMs() > windowMs);
+  }
+
   /** Returns whether {@code record} has certainly existed for {@code durationMs}. */
-  boolean isOlderThan(IdempotencyRecordRow record, long durationMs) {
+  private boolean isOlderThan(IdempotencyRecordRow record, long durationMs) {
     // The record may have been stored just before a tick.
     return metadata.getTickClockMs() - record.getStoredTickClockMs()
         >= durationMs + runtime.timing.tickMs();

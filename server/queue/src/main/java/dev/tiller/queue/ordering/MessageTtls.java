@@ -76,8 +76,13 @@ public final class MessageTtls {
   /** Returns false only if no message of a key that starts with {@code head} has its own TTL. */
   public boolean mayHaveOwnTtls(KeyEntry entry, StoredMessage head) {
     return head.attributes().getTtlMs() != 0
-        || (entry.messageCount > 1
-            && head.getArrivalNumber() < Math.max(leaderStartNumber, entry.queue.ttlEndNumber));
+        || (entry.messageCount > 1 && mayPrecedeOwnTtl(entry.queue, head));
+  }
+
+  /** Returns false only if neither {@code message} nor a later one of its queue has its own TTL. */
+  public boolean mayPrecedeOwnTtl(QueueState queue, StoredMessage message) {
+    return queue.counts.getMinMessageTtlMs() != 0
+        && message.getArrivalNumber() < Math.max(leaderStartNumber, queue.ttlEndNumber);
   }
 
   /** Stops the TTLs of a key whose held first message a worker would otherwise receive now. */

@@ -3,9 +3,15 @@ package dev.tiller.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.client.Delivery;
 import dev.tiller.client.ErrorCode;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.TimerChange;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.spi.TimerSupport;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.routing.ConnectionPool;
@@ -16,10 +22,12 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The feature level of new and upgraded clusters. */
@@ -70,6 +78,38 @@ class UpgradeScenarioTest {
     assertThat(readStatus(pipeline).brokers())
         .allSatisfy(broker -> assertThat(broker.release()).matches("\\d+\\.\\d+\\.\\d+.*"));
     pipeline.verifyEffects(Map.of(Pipeline.KEY, "ab"));
+  }
+
+  @Test
+  void workerOfUnknownReleaseGetsTimersOnlyUntilTheUpgrade() {
+    Pipeline pipeline = createPipeline(FeatureLevel.V4);
+    TillerClient proxy = pipeline.startApplication().client();
+    Supplier<CompletableFuture<List<Delivery>>> receive =
+        () ->
+            ClientGroup.receiveForHost(
+                proxy,
+                "worker",
+                Pipeline.INPUT,
+                ReceiveOptions.DEFAULT.withWaitTime(Duration.ofSeconds(2)),
+                /* confirmsIsolation= */ true,
+                TimerSupport.UNKNOWN);
+    List<TimerChange> timers = List.of(TimerChange.set("t", Duration.ZERO, new byte[0]));
+    pipeline.saveMessages(Pipeline.KEY, "a");
+    for (int index = 0; index < 2; index++) {
+      String lease = pipeline.awaitResult(receive.get()).get(0).lease();
+      pipeline.awaitResult(
+          pipeline
+              .getCluster()
+              .getOperatorClient()
+              .getLowLevelClient()
+              .commit(lease, 1, StateChange.KEEP, List.of(), timers));
+    }
+
+    pipeline.awaitResult(pipeline.getAdmin().upgradeCluster());
+
+    assertThat(pipeline.awaitResult(receive.get())).isEmpty();
+    assertThat(pipeline.awaitErrorCode(receive.get())).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+    assertThat(pipeline.getStats(Pipeline.INPUT).failedAttemptTotal()).isZero();
   }
 
   @Test
