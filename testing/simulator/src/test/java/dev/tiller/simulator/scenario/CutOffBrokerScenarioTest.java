@@ -17,18 +17,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CutOffBrokerScenarioTest {
-  @Test
-  void cutOffBrokerLetsAValidTokenSendAndARevokedOneNeitherSendNorRead() {
-    SimulatedCluster cluster =
-        Stream.iterate(1L, seed -> seed + 1)
-            .map(CutOffBrokerScenarioTest::startSecuredCluster)
-            .filter(candidate -> candidate.listBrokers().size() == 3)
-            .findFirst()
-            .orElseThrow();
-    AdminClient admin = cluster.getAdmin();
+  private static final List<String> SEEDS = List.of("broker3:1");
+
+  private final SimulatedCluster cluster =
+      Stream.iterate(1L, seed -> seed + 1)
+          .map(CutOffBrokerScenarioTest::startSecuredCluster)
+          .filter(candidate -> candidate.listBrokers().size() == 3)
+          .findFirst()
+          .orElseThrow();
+  private final AdminClient admin = cluster.getAdmin();
+  private TillerClient valid;
+  private TillerClient revoked;
+
+  @BeforeEach
+  void revokeTokenDuringPartition() {
     List<TokenGrant> grants = List.of(new TokenGrant("", true, true, true));
     cluster.awaitResult(admin.createQueue("orders", QueueOptions.DEFAULT));
     String validSecret = cluster.awaitResult(admin.createToken("valid", grants));
@@ -42,11 +49,22 @@ class CutOffBrokerScenarioTest {
     cluster.awaitResult(admin.revokeToken("revoked"));
     cluster.getScheduler().runForMs(60_000);
 
-    List<String> seeds = List.of("broker3:1");
-    TillerClient valid =
-        cluster.createTokenClient(cluster.createClientThread("valid"), validSecret, seeds);
-    TillerClient revoked =
-        cluster.createTokenClient(cluster.createClientThread("revoked"), revokedSecret, seeds);
+    valid = cluster.createTokenClient(cluster.createClientThread("valid"), validSecret, SEEDS);
+    revoked =
+        cluster.createTokenClient(cluster.createClientThread("revoked"), revokedSecret, SEEDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Lookups must work without the controller",
+      withExceptions = AssertionError.class)
+  void cutOffBrokerResolvesNoQueueForARevokedToken() {
+    assertThatThrownBy(() -> cluster.awaitResult(revoked.resolveQueue("orders")))
+        .hasCauseInstanceOf(TillerException.class);
+  }
+
+  @Test
+  void cutOffBrokerLetsAValidTokenSendAndARevokedOneNeitherSendNorRead() {
     Message message = Message.of("orders", "key", new byte[0]);
 
     cluster.awaitResult(valid.openProducer().send(message));
@@ -56,8 +74,8 @@ class CutOffBrokerScenarioTest {
             revoked.getLowLevelClient().readState("orders", "key"),
             revoked.getAdminClient().getQueue("orders"),
             revoked.getAdminClient().getClusterStatus(true),
-            revoked.getAdminClient().describeBroker(seeds.get(0)),
-            revoked.getAdminClient().getBrokerMetrics(seeds.get(0)))) {
+            revoked.getAdminClient().describeBroker(SEEDS.get(0)),
+            revoked.getAdminClient().getBrokerMetrics(SEEDS.get(0)))) {
       assertThatThrownBy(() -> cluster.awaitResult(request))
           .hasCauseInstanceOf(TillerException.class);
     }

@@ -5,6 +5,7 @@ import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.List;
@@ -116,6 +117,29 @@ class RecoveryLimitScenarioTest {
     brokers.get(0).crashProcess(true);
 
     assertThatSendIsSaved(pipeline);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only one of three voters can be demoted",
+      withExceptions = AssertionFailedError.class)
+  void controllerResumesWithTwoOfFiveReplicasDownAndAThirdRestarted() {
+    Pipeline pipeline = Pipeline.createSizedPipelines(5, Map.of()).findFirst().orElseThrow();
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    pipeline.awaitResult(pipeline.getAdmin().setControllerReplicaCount(5));
+    pipeline.runUntil(
+        () -> brokers.stream().allMatch(broker -> countVoters(pipeline, broker, 0) == 5));
+    brokers.get(3).crashProcess(true);
+    brokers.get(4).crashProcess(true);
+    pipeline.runForMs(16_000);
+
+    brokers.get(2).crashProcess(false);
+    brokers.get(2).startProcess();
+
+    pipeline.runForMs(RECOVERY_TIMEOUT_MS);
+    CompletableFuture<?> creation = pipeline.getAdmin().createQueue("new", QueueOptions.DEFAULT);
+    pipeline.runForMs(RECOVERY_TIMEOUT_MS);
+    assertThat(creation.isDone() && !creation.isCompletedExceptionally()).isTrue();
   }
 
   private static void assertThatSendIsSaved(Pipeline pipeline) {
