@@ -12,6 +12,8 @@ import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.assembly.DefaultClient;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.simulator.network.SimulatedNetwork;
 import dev.tiller.simulator.runtime.Scheduler;
@@ -177,6 +179,15 @@ public final class SimulatedCluster {
   /** Starts a client process and returns its only thread. */
   public SimulatedThread createClientThread(String host) {
     return new SimulatedProcess(scheduler, host).createThread(CLIENT_WAKEUP_NANOS);
+  }
+
+  /** Creates connections that the brokers take for those of another broker. */
+  public ConnectionPool createBrokerPool(SimulatedThread thread) {
+    return new ConnectionPool(
+        thread,
+        shared.network(),
+        () -> ProtocolVersion.createBrokerHello(credential.secret(), ProtocolVersion.MIN).build(),
+        RouterSettings.DEFAULT);
   }
 
   /** Creates a production client with randomly small buffers and timeouts. */

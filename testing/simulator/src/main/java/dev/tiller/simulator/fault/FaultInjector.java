@@ -43,10 +43,11 @@ public final class FaultInjector {
 
   private static final double LASTING_FAULT_PROBABILITY = 0.25;
 
-  /** These two apply in turn to the seeds that have no other lasting fault. */
+  /** These three apply in turn to the seeds that have no other lasting fault. */
   private static final double INTERRUPTED_DEMOTION_PROBABILITY = 0.15;
 
   private static final double STORAGE_HANG_PROBABILITY = 0.1;
+  private static final double DISTURBED_MERGE_PROBABILITY = 0.2;
 
   private static final Set<Fault> DAMAGING_FAULTS =
       Set.of(
@@ -136,7 +137,8 @@ public final class FaultInjector {
       awaitRecovery(new InterruptedDemotion(cluster).injectFault(cluster.listBrokers()));
       return;
     }
-    if (!isNetworkFault && !scheduler.drawChance(STORAGE_HANG_PROBABILITY)) {
+    boolean isStorageHang = !isNetworkFault && scheduler.drawChance(STORAGE_HANG_PROBABILITY);
+    if (!isNetworkFault && !isStorageHang && !scheduler.drawChance(DISTURBED_MERGE_PROBABILITY)) {
       return;
     }
     scheduler.runForMs(Math.max(0, lastDelayedFrameMs - scheduler.getNowMs()));
@@ -148,9 +150,14 @@ public final class FaultInjector {
         new ReplicaInspector(cluster)::areAllVotersPromoted,
         PROMOTION_TIMEOUT_MS,
         () -> "a voter was not promoted after the last fault");
-    if (!isNetworkFault) {
+    if (isStorageHang) {
       new LastingStorageHang(cluster, workload, stalls)
           .injectFault(scheduler.drawElement(cluster.listBrokers()));
+    } else if (!isNetworkFault) {
+      scheduler.addCount("fault.disturbed-merge", 1);
+      // The removal of a broker could leave a shard without a majority beside the absent one.
+      operator.awaitRequests();
+      new DisturbedMerge(cluster, workload).injectFault();
     } else if (scheduler.drawChance(0.5)) {
       scheduler.addCount("fault.lasting-partition", 1);
       new LastingPartition(cluster, workload).injectFault();

@@ -144,6 +144,15 @@ public final class SimulatedNetwork implements Network {
     requestDelayFunction = delayFunction;
   }
 
+  /** Adds the result of {@code delayFunction} to the delays that are already set. */
+  public void addRequestDelayFunction(ToIntFunction<RequestBody> delayFunction) {
+    ToIntFunction<RequestBody> previous = requestDelayFunction;
+    requestDelayFunction =
+        previous == null
+            ? delayFunction
+            : body -> previous.applyAsInt(body) + delayFunction.applyAsInt(body);
+  }
+
   @Nullable ToIntFunction<RequestBody> getRequestDelayFunction() {
     return requestDelayFunction;
   }
@@ -175,6 +184,11 @@ public final class SimulatedNetwork implements Network {
   /** Sets what sees every further request, or removes it. */
   public void setRequestListener(@Nullable Consumer<SentRequest> listener) {
     requestListener = listener;
+  }
+
+  /** Does {@link #setRequestListener}, but keeps the present listener too. */
+  public void addRequestListener(Consumer<SentRequest> listener) {
+    requestListener = requestListener == null ? listener : requestListener.andThen(listener);
   }
 
   /** Sets what sees every further replication frame that is not dropped. */
