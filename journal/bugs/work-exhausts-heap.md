@@ -24,6 +24,18 @@ they are created. The mover of dead letters takes over a bounded number of keys,
 | One queue for all sizes | Large transfers to one slow shard would stop the small ones to all others. |
 | Make incoming transfers wait | Their frames are already in memory, so only a refusal frees anything. |
 
+**The first version halted leaders,** as a model tester showed. An expansion without a reservation has no results. A commit under a quota listed them before its refusal, and a resend whose
+only new message was for a queue was stored without its key. Both are now refused first (`TopicTest`, the tests that end in `WhileTheMemoryForCopiesIsFull`).
+
+**All five triggers together.** Three brokers with 1 GiB of heap and 102 led shards each, one of them killed, on a machine with a load average of 60 to 145. The live heap was sampled every few seconds.
+
+| Queues | Runs | Largest live heap | Result | A quiet queue's send and receive: median; longest |
+|---|---|---|---|---|
+| 1,860 | 1 | 426 MiB | Exact counts after 100 s | 0.2 s; 5.3 s |
+| 17,660, with the same large messages' bytes | 2 | 252 MiB | Exact counts, except that the worker of the tails had 65-72% of 786,000 messages when the runs ended after 240 s | 0.3 s; 27 s |
+
+No broker exited. Why that worker was slow was not measured. Alone, a restarted broker drained 3,000 backlogs as fast as before, within the noise of three alternating runs.
+
 **Cost.** A transfer needs two atomic additions at each end. A refused transfer delays its stream by one backoff. Sends and commits for topics get `OVERLOADED`
 from about 15 MiB of uncommitted copies per shard and GiB of heap, where small ones had no limit. The budgets can take 50% of `queue-memory-bytes` in addition, if all are full at once.
 

@@ -20,6 +20,7 @@ import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.IdempotentResult;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Quota;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
@@ -28,6 +29,7 @@ import dev.tiller.protocol.wire.TopicSubscription;
 import dev.tiller.queue.idempotency.IdempotencyTables;
 import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Quotas;
 import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
@@ -295,6 +297,39 @@ class TopicTest {
   }
 
   @Test
+  void commitUnderAQuotaIsRefusedWhileTheMemoryForCopiesIsFull() {
+    cluster.catalog.quotas =
+        Quotas.NONE.withQuota("e", Quota.newBuilder().setPrefix("e").setMaxBytes(1L << 40).build());
+    cluster.sendMessages(BILLING, "k", "input");
+    TestWorker worker = cluster.subscribeWorker(BILLING, 1);
+    Grant grant = worker.takeOnlyGrant();
+    fillMemoryForCopies();
+
+    RecordingCall commit =
+        worker.commit(
+            grant, createEvent("a".repeat(100_000)), createMessage(BILLING, "other", "b"));
+
+    assertThat(getFailureCode(commit)).isEqualTo(FailureCode.OVERLOADED);
+  }
+
+  @Test
+  void resendWithADuplicateEventIsRefusedWhileTheMemoryForCopiesIsFull() {
+    TestProducer producer = cluster.openProducer(BILLING);
+    OutgoingMessage event = createEvent("a".repeat(100_000));
+    OutgoingMessage direct = createMessage(BILLING, "other", "direct");
+    producer.send(1, event);
+    cluster.failOver(BILLING);
+    fillMemoryForCopies();
+
+    assertThat(getFailureCode(producer.send(1, event, direct))).isEqualTo(FailureCode.OVERLOADED);
+
+    cluster.getShard(EVENTS).resumeCommits();
+    cluster.loop.advanceMs(1000);
+    assertThat(producer.send(1, event, direct).getFinalResponse().getSend().getDuplicateCount())
+        .isEqualTo(1);
+  }
+
+  @Test
   void topicIsNoTargetOfARedrive() {
     cluster.sendMessages(DISPATCH, "k", "input");
 
@@ -307,6 +342,12 @@ class TopicTest {
                 .hasFailure())
         .isTrue();
     assertThat(drainQueue(DISPATCH)).containsExactly("input");
+  }
+
+  private void fillMemoryForCopies() {
+    TestProducer producer = cluster.openProducer(EVENTS);
+    cluster.getShard(EVENTS).store.setCommitsPaused(true);
+    producer.send(1, createEvent("a".repeat(1 << 20)));
   }
 
   /** Starts a call that waits for the first read of a queue until the loop runs. */

@@ -180,6 +180,10 @@ public final class CommitHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
+    if (expansion != null && expansion.isMemoryFull()) {
+      refuseOverload(call, entry, TopicExpander.MEMORY_FULL_DETAIL);
+      return;
+    }
     failure =
         growth.checkQuotas(entry, lease, commit, expansion == null ? null : expansion::listOutputs);
     if (failure != null) {
@@ -188,10 +192,6 @@ public final class CommitHandler {
       return;
     }
     if (expansion != null) {
-      if (expansion.isMemoryFull()) {
-        refuseOverload(call, entry, TopicExpander.MEMORY_FULL_DETAIL);
-        return;
-      }
       commit = commit.withOutputs(expansion.listOutputs());
     }
     if (growth.shouldRefuseCommit(entry, lease, commit)) {

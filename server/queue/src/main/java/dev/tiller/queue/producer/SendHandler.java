@@ -273,7 +273,7 @@ public final class SendHandler {
       }
       long routeKey = send.messages().get(index).routeKey();
       Failure refusal =
-          expansion != null && expansion.isTopic(index)
+          expansion != null && (expansion.isTopic(index) || expansion.isMemoryFull())
               ? expansion.checkCopies(session.rowKey, index)
               : admission.checkSend(session.rowKey, routeKey, send.messages().size(), reservation);
       if (refusal != null) {

@@ -219,7 +219,11 @@ public final class TopicExpander {
           : null;
     }
 
-    /** Returns whether the request must be repeated when the copies of others have committed. */
+    /**
+     * Returns whether the request must be repeated when the copies of others have committed. It
+     * then has no results and pins no key, so none of its messages may be listed or stored, not
+     * even those for queues.
+     */
     public boolean isMemoryFull() {
       return reservation == null;
     }
