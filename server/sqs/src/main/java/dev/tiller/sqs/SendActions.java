@@ -21,6 +21,7 @@ final class SendActions {
   private record PendingEntry(SendEntry entry, CompletableFuture<ObjectNode> result) {}
 
   private final SqsRequest request;
+  private final RefusedSends refusedSends;
   private final String queue;
   private final String invocationId;
   private final Instant date;
@@ -30,24 +31,25 @@ final class SendActions {
 
   private long sizeBytes;
 
-  private SendActions(SqsRequest request) {
+  private SendActions(SqsRequest request, RefusedSends refusedSends) {
     this.request = request;
+    this.refusedSends = refusedSends;
     queue = request.getQueue();
     invocationId = request.chooseInvocationId();
     // An older copy could outlive the record of its first attempt.
     date = Instant.ofEpochMilli(request.getDateMs(SendEntry.DEDUPLICATION_WINDOW.toMillis()));
   }
 
-  static CompletableFuture<?> sendMessage(SqsRequest request) {
-    SendActions send = new SendActions(request);
+  static CompletableFuture<?> sendMessage(SqsRequest request, RefusedSends refusedSends) {
+    SendActions send = new SendActions(request, refusedSends);
     CompletableFuture<ObjectNode> result =
         send.addEntry("", allowMessageFields(request.parameters(), "QueueUrl"));
     return send.startSends().thenCompose(unused -> result);
   }
 
-  static CompletableFuture<?> sendBatch(SqsRequest request) {
+  static CompletableFuture<?> sendBatch(SqsRequest request, RefusedSends refusedSends) {
     List<Parameters> entries = Batches.parseEntries(request);
-    SendActions send = new SendActions(request);
+    SendActions send = new SendActions(request, refusedSends);
     List<CompletableFuture<ObjectNode>> results = new ArrayList<>();
     for (Parameters entry : entries) {
       allowMessageFields(entry, "Id");
@@ -121,6 +123,7 @@ final class SendActions {
     ClientGroup.sendIdempotent(request.getClient(), messages)
         .whenComplete(
             (receipts, failure) -> {
+              SqsException outcome = failure == null ? null : recordFailure(invocationKey, failure);
               MessageRefusalException refusal = SqsException.findMessageRefusal(failure);
               Map<Integer, IdempotentReceipt> duplicates =
                   refusal == null ? Map.of() : refusal.getDuplicatesByIndex();
@@ -131,9 +134,22 @@ final class SendActions {
                 if (receipt != null) {
                   pending.result().complete(pending.entry().formatResult(receipt));
                 } else {
-                  pending.result().completeExceptionally(request.getCallOutcome(failure));
+                  pending.result().completeExceptionally(outcome);
                 }
               }
             });
+  }
+
+  /**
+   * Records the failure of one group in this attempt, and returns what is true of the whole call.
+   */
+  private SqsException recordFailure(String invocationKey, Throwable failure) {
+    SqsException exception = SqsException.fromFailure(failure);
+    if (exception.getError() == SqsError.INTERNAL_FAILURE) {
+      return exception;
+    }
+    return refusedSends.recordRefusal(invocationKey + queue, request.getAttemptNumber())
+        ? exception.toCallRefusal()
+        : exception.toRetryOutcome();
   }
 }

@@ -18,6 +18,7 @@ public final class SqsApi {
   private static final long VALUE_BYTES = 384;
 
   private final MoveTaskActions moveTasks;
+  private final RefusedSends refusedSends = new RefusedSends();
 
   /** A feature level never falls. */
   private volatile boolean levelConfirmed;
@@ -60,8 +61,8 @@ public final class SqsApi {
     }
     String name = target.substring(TARGET_PREFIX.length());
     return switch (name) {
-      case "SendMessage" -> SendActions::sendMessage;
-      case "SendMessageBatch" -> SendActions::sendBatch;
+      case "SendMessage" -> request -> SendActions.sendMessage(request, refusedSends);
+      case "SendMessageBatch" -> request -> SendActions.sendBatch(request, refusedSends);
       case "ReceiveMessage" -> ReceiveAction::receiveMessages;
       case "DeleteMessage" -> LeaseActions::deleteMessage;
       case "DeleteMessageBatch" -> LeaseActions::deleteBatch;

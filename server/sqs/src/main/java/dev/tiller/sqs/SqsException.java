@@ -43,6 +43,11 @@ final class SqsException extends RuntimeException {
             error.getQueryCode(), getMessage());
   }
 
+  /** Returns this refusal for a call whose earlier attempts were all refused too. */
+  SqsException toCallRefusal() {
+    return new SqsException(error, getMessage(), true);
+  }
+
   SqsError getError() {
     return error;
   }
@@ -86,7 +91,7 @@ final class SqsException extends RuntimeException {
         failure instanceof TillerException && failure.getCause() instanceof DateConflictException
             ? SqsError.REQUEST_SUPERSEDED
             : errors.getOrDefault(problem.code(), mapToError(problem));
-    return new SqsException(error, problem.detail(), findMessageRefusal(failure) != null);
+    return new SqsException(error, problem.detail());
   }
 
   private static SqsError mapToError(Problem problem) {

@@ -33,11 +33,21 @@ record SqsRequest(ApiRequest http, Parameters parameters) {
       Pattern.compile("/[0-9]{8}/([a-z0-9-]{1,32})/sqs/aws4_request");
 
   static final String ATTEMPT_HEADER = "amz-sdk-request";
-  private static final Pattern LATER_ATTEMPT = Pattern.compile("attempt=(?!1\\b)[1-9]");
+  private static final Pattern ATTEMPT_NUMBER = Pattern.compile("attempt=([1-9][0-9]{0,8})");
 
   /** Returns whether an SDK has made an earlier attempt, by the value of its attempt header. */
   static boolean isRetry(@Nullable String attemptHeader) {
-    return attemptHeader != null && LATER_ATTEMPT.matcher(attemptHeader).find();
+    return parseAttemptNumber(attemptHeader) > 1;
+  }
+
+  private static int parseAttemptNumber(@Nullable String attemptHeader) {
+    Matcher number = ATTEMPT_NUMBER.matcher(String.valueOf(attemptHeader));
+    return number.find() ? Integer.parseInt(number.group(1)) : 1;
+  }
+
+  /** Returns 1 for an SDK's first attempt, and for a request without an attempt header. */
+  int getAttemptNumber() {
+    return parseAttemptNumber(http.findHeader(ATTEMPT_HEADER));
   }
 
   /** Converts a failure that an earlier attempt of this call may have escaped. */

@@ -61,6 +61,47 @@ class OutcomeTest {
   void duplicateSucceedsBesideAnEntryThatAQuotaRefuses() {
     TestQueue queue = TestQueue.createFifo(sqs);
     String messageId = queue.sendMessage("x".repeat(10_000), "group", "stored").messageId();
+    exhaustQuota(queue);
+
+    SendMessageBatchResponse reply = sendBatch(queue, "stored", "new");
+
+    assertThat(reply.successful())
+        .map(SendMessageBatchResultEntry::messageId)
+        .containsExactly(messageId);
+    assertThat(reply.failed()).map(BatchResultErrorEntry::id).containsExactly("new");
+  }
+
+  @Test
+  void limitRefusesARetryOnlyIfEveryEarlierAttemptWasRefused() {
+    TestQueue queue = TestQueue.createFifo(sqs);
+    queue.sendMessage("x".repeat(10_000), "group", "stored");
+    exhaustQuota(queue);
+
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      assertThat(sendAttempt(queue, "refused", attempt).getErrorType()).isEqualTo("OverLimit");
+    }
+    for (int attempt = 2; attempt <= 3; attempt++) {
+      Reply retry = sendAttempt(queue, "first-in-flight", attempt);
+      assertThat(retry.getErrorType()).isEqualTo("InternalFailure");
+      assertThat(retry.getMessage()).contains("OverLimit");
+    }
+    assertThat(sendAttempt(queue, "second-in-flight", 1).getErrorType()).isEqualTo("OverLimit");
+    assertThat(sendAttempt(queue, "second-in-flight", 3).getErrorType())
+        .isEqualTo("InternalFailure");
+  }
+
+  private static Reply sendAttempt(TestQueue queue, String invocationId, int attempt) {
+    return callAction(
+        "SendMessage",
+        "{'QueueUrl': '%s', 'MessageBody': 'a', 'MessageGroupId': 'group', 'MessageDeduplicationId': '%s'}"
+            .formatted(queue.url(), invocationId),
+        "amz-sdk-invocation-id",
+        invocationId,
+        ATTEMPT_HEADER,
+        "attempt=" + attempt);
+  }
+
+  private void exhaustQuota(TestQueue queue) {
     try (TillerClient client = TestBrokers.getSharedCluster().createClientBuilder().build()) {
       client
           .getAdminClient()
@@ -71,18 +112,6 @@ class OutcomeTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> sendBatch(queue, UUID.randomUUID().toString()).successful().isEmpty());
-
-    SendMessageBatchResponse reply = sendBatch(queue, "stored", "new");
-
-    assertThat(reply.successful())
-        .map(SendMessageBatchResultEntry::messageId)
-        .containsExactly(messageId);
-    assertThat(reply.failed()).map(BatchResultErrorEntry::id).containsExactly("new");
-    String body =
-        "{'QueueUrl': '%s', 'MessageBody': 'a', 'MessageGroupId': 'group', 'MessageDeduplicationId': 'new'}"
-            .formatted(queue.url());
-    assertThat(callAction("SendMessage", body, ATTEMPT_HEADER, "attempt=2").getErrorType())
-        .isEqualTo("OverLimit");
   }
 
   private SendMessageBatchResponse sendBatch(TestQueue queue, String... ids) {

@@ -5,7 +5,7 @@ import java.util.Map;
 
 /**
  * The cause of a limit's refusal of an idempotent send, whose shard has looked up every message. No
- * earlier call has stored any but the duplicates.
+ * earlier call has stored any but the duplicates yet; one that is still in transit may do so later.
  */
 public final class MessageRefusalException extends RuntimeException {
   private static final long serialVersionUID = 1;
