@@ -16,5 +16,17 @@ A commit needed no change. Its shard replaces each output by its copies in place
 
 **Rejected.** Waiting at every change of destination limits an alternating key to one send per round trip, so a burst would time out. A barrier on the whole session would do that to all keys.
 
+**Cost.** One Java producer sent 50,000 messages of 100 bytes to three local brokers. Each figure is the median of five rounds, in three alternating runs per release.
+Other work loaded the machine, so rates varied threefold, and only a large difference would show.
+
+| Sends | CPU of the I/O thread per send, before (µs) | After | Thousand sends/s, before | After |
+|---|---|---|---|---|
+| To one queue | 1.09, 0.93, 2.18 | 1.11, 0.74, 1.60 | 137, 149, 100 | 168, 365, 120 |
+| Half of 1,000 keys to a topic, and half to its queue | 1.42, 1.04, 3.20 | 1.73, 1.17, 2.40 | 86, 212, 76 | 107, 224, 95 |
+| Each of 1,000 keys alternates | 1.57, 1.08, 1.00 | 1.34, 1.58, 1.77 | 124, 195, 430 | 128, 81, 121 |
+| One key alternates | 0.96, 1.17, 0.98 | 1.08, 1.33, 1.48 | 181, 208, 335 | 235, 114, 144 |
+
+An alternating producer thus had about two thirds of its earlier median rate. The second row pays for one more hash of the key and a map update per send.
+
 **Tests.** `SendOrderTest`; `SendConformanceTest.keyKeepsItsOrderAcrossTopicsAndDirectSends` in all three clients, and `commitKeepsTheOrderOfItsOutputsAcrossATopicAndItsQueue`;
 one test each in `test_producer.py` and `producer.test.js`.
