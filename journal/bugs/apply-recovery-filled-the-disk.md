@@ -13,3 +13,6 @@ The placement of the rebuilt shards still ignores sizes, because copies of the d
 **Cost.** Two passes over the chunks' summaries.
 
 **Tests.** `ListTest.deletionOfAStoppedReplicaFreesItsSegments`, and `RecoverInPlaceTest` for the refusal.
+
+**The refusal's first advice was wrong.** "Recover on empty brokers" fails once another directory has been converted, since the directories then belong to two clusters. The message now says so.
+The capacity is still checked per directory, just before its conversion: directories on other hosts get separate commands in any case.

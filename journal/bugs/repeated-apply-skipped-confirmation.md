@@ -10,3 +10,6 @@ saved 20 sends without the new subscription, or expired them under the removed T
 **Cost.** One more request per unchanged entry, and the command fails while a shard that must confirm one has no leader.
 
 **Test.** `CatalogConfirmationTest`.
+
+**The first fix was incomplete.** It left a subscription's confirmation to the write of its topic. A subscriber's token has no right to that write, so a model tester
+still lost 20 of 20 sends with one. An unchanged subscription is now written again itself, which needs exactly the rights of its change.

@@ -152,6 +152,8 @@ final class CatalogPlan {
                   Objects.requireNonNullElse(
                       declared.headerEquals(),
                       existing == null ? Map.of() : existing.headerEquals());
+              Supplier<CompletableFuture<?>> write =
+                  () -> topics.putSubscription(name, queue, filter);
               Runnable addition =
                   () ->
                       addStep(
@@ -159,9 +161,8 @@ final class CatalogPlan {
                           name + "/" + queue,
                           existing,
                           new CatalogFile.Subscription(filter),
-                          () -> topics.putSubscription(name, queue, filter),
-                          // The step of the topic has confirmed its subscriptions.
-                          () -> CompletableFuture.completedFuture(null));
+                          write,
+                          write);
               if (existing == null
                   || existing.headerEquals().entrySet().containsAll(filter.entrySet())) {
                 addition.run();

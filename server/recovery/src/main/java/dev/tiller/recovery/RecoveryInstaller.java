@@ -158,7 +158,7 @@ public final class RecoveryInstaller {
     checkArgument(
         sizeBytes <= capacityBytes,
         "the rebuilt shards of broker %s need %s bytes, but its volume would have room for %s."
-            + " Nothing was deleted there; enlarge it, or recover on empty brokers",
+            + " Nothing was deleted there. Enlarge it and repeat the command or, only if no broker has this recovery yet, recover on empty brokers",
         saved.getAddress(),
         sizeBytes,
         capacityBytes);

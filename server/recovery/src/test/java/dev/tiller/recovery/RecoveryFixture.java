@@ -192,6 +192,13 @@ abstract class RecoveryFixture {
     return report.queues().stream().map(queue -> queue.name() + ":" + queue.loss()).toList();
   }
 
+  List<String> listRepeatingQueues() {
+    return report.queues().stream()
+        .filter(RecoveryReport.AffectedQueue::mayRepeat)
+        .map(RecoveryReport.AffectedQueue::name)
+        .toList();
+  }
+
   ShardRow getRecoveredShardRow(long startKey) {
     return RowCodec.parseRow(
         ShardRow.parser(), recoveredRows.get(RowKey.of(Tables.SHARD, startKey)));

@@ -63,6 +63,7 @@ class TransferRepairTest extends RecoveryFixture {
     assertThat(getRecoveredShardRow(0).getNextOutboxPosition()).isGreaterThan(position);
     assertThat(recoveredRows).containsKeys(WATERMARK_KEY, EARLIER_RECORD);
     assertThat(listAffectedQueues()).containsExactly("left:RECENT", "right:NONE");
+    assertThat(listRepeatingQueues()).contains("right");
   }
 
   @Test
@@ -72,10 +73,8 @@ class TransferRepairTest extends RecoveryFixture {
 
     recoverCluster();
 
-    assertThat(report.queues())
-        .filteredOn(RecoveryReport.AffectedQueue::mayRepeat)
-        .map(RecoveryReport.AffectedQueue::name)
-        .containsExactly("left");
+    assertThat(listRepeatingQueues()).containsExactly("left");
+    assertThat(listAffectedQueues()).containsExactly("left:RECENT", "right:NONE");
   }
 
   @ParameterizedTest
@@ -89,6 +88,7 @@ class TransferRepairTest extends RecoveryFixture {
 
     assertThat(recoveredRows).doesNotContainKey(WATERMARK_KEY).containsKey(EARLIER_RECORD);
     assertThat(listAffectedQueues()).containsExactly("left:RECENT", "right:NONE");
+    assertThat(listRepeatingQueues()).contains("right");
   }
 
   @ParameterizedTest
@@ -139,6 +139,7 @@ class TransferRepairTest extends RecoveryFixture {
     assertThat(getRecoveredShardRow(0).getNextOutboxPosition()).isGreaterThan(17);
     assertThat(recoveredRows).doesNotContainKey(WATERMARK_KEY);
     assertThat(listAffectedQueues()).containsExactly("left:WHOLE_SHARD", "right:NONE");
+    assertThat(listRepeatingQueues()).contains("right");
   }
 
   private static WatermarkRow.Builder createWatermark(long position, long issuerId) {

@@ -50,6 +50,23 @@ class CatalogConfirmationTest {
     }
   }
 
+  /** A subscriber's token may lack the right to write the topic. */
+  @Test
+  void subscriptionIsConfirmedWithoutTheStepOfItsTopic() throws IOException {
+    String catalog = "{'topics': [{'name': 'events', 'subscriptions': [{'queue': 'billing'}]}]}";
+    applyCatalog("{'queues': [{'name': 'billing'}], 'topics': [{'name': 'events'}]}");
+    cluster
+        .getNetwork()
+        .holdRequests(
+            body -> ProtobufRequest.unwrapRequest(body).hasLogCatalogVersion(), 1_000_000);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      CatalogPlan.Step subscription = planCatalog(catalog).get(1);
+      assertThatThrownBy(() -> subscription.write().get().join())
+          .hasMessageContaining("OUTCOME_UNKNOWN");
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "No request creates a topic with its subscriptions",
