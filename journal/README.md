@@ -25,6 +25,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [commit-window.md](commit-window.md) | Bounding commits in flight |
 | [cost-of-bug-fixes.md](cost-of-bug-fixes.md) | What the fixes of protocol 3 cost |
 | [cost-of-release-0.4.md](cost-of-release-0.4.md) | What the features of release 0.4.0 cost the main job |
+| [cost-of-release-0.5.md](cost-of-release-0.5.md) | What the fixes of release 0.5.0 cost the main job |
 | [crashing-handlers.md](crashing-handlers.md) | Messages that crash their worker |
 | [damaged-files.md](damaged-files.md) | Damaged files |
 | [data-path.md](data-path.md) | Rebuilding the data path |
