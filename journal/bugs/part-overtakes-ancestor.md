@@ -19,4 +19,4 @@ no longer apply the merge, and counted as damaged. With another broker down it w
 
 **What remains.** The rebuild with a permit stays for parts that were created below level 5, and for a parent that has no rows when the part arrives and then installs a snapshot from before the merge.
 
-**Test.** `MissedMergeScenarioTest.laterPartDoesNotOvertakeTheReplicaThatHasAMergeToApply`.
+**Tests.** `MissedMergeScenarioTest.laterPartDoesNotOvertakeTheReplicaThatHasAMergeToApply`. Its variant at level 4 is expected to fail. No test shows the parent without rows.

@@ -7,6 +7,7 @@ import dev.tiller.client.Producer;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third broker misses splits and merges of one shard, and a second broker then fails. */
 class MissedMergeScenarioTest {
@@ -64,8 +66,21 @@ class MissedMergeScenarioTest {
 
   @Test
   void laterPartDoesNotOvertakeTheReplicaThatHasAMergeToApply() {
+    replayMergeAndLoseSecondBroker(FeatureLevel.MAX);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Below feature level 5, a part does not name its ancestors",
+      withExceptions = AssertionError.class)
+  void laterPartDoesNotOvertakeThatReplicaBeforeTheUpgradeIsFinalized() {
+    replayMergeAndLoseSecondBroker(FeatureLevel.V4);
+  }
+
+  private void replayMergeAndLoseSecondBroker(int featureLevel) {
     startCluster(
         Map.of(
+            "control.initial-feature-level", Integer.toString(featureLevel),
             "replication.checkpoints.interval-ms", "120000",
             "replication.checkpoints.wal-bytes", "10000000",
             "replication.disk.wal-retention-ms", "120000",
