@@ -100,6 +100,37 @@ class SqsSemanticsTest {
         .isEqualTo(9000);
   }
 
+  @Test
+  void extensionWithAnEarlierDateIsAppliedButNotItsLateCopy() {
+    cluster.sendMessages(DISPATCH, "group", "1");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    Grant grant = worker.takeOnlyGrant();
+    Renew.Builder first = createChange(31_000, 1, 1000);
+    Renew.Builder extension = createChange(1000, 2, 9000);
+    worker.renew(grant, first);
+
+    assertThat(renewLease(worker, grant, extension)).isEqualTo(9000);
+    assertThat(renewLease(worker, grant, extension)).isEqualTo(9000);
+    assertThat(renewLease(worker, grant, first)).isZero();
+    assertThat(renewLease(worker, grant, createChange(2000, 3, 1000))).isZero();
+    assertThat(renewLease(worker, grant, createChange(32_000, 4, 2000))).isEqualTo(2000);
+    cluster.failOver(DISPATCH);
+    assertThat(renewLease(worker, grant, extension)).isZero();
+  }
+
+  @Test
+  void visibilityChangeUnderAFastClockExcludesNoLaterShortening() {
+    cluster.sendMessages(DISPATCH, "group", "1");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    Grant grant = worker.takeOnlyGrant();
+    long nowMs = cluster.loop.getWallClockMs();
+    Renew.Builder first = createChange(nowMs + 3_600_000, 1, 9000);
+    worker.renew(grant, first);
+
+    assertThat(renewLease(worker, grant, createChange(nowMs, 2, 1000))).isEqualTo(1000);
+    assertThat(renewLease(worker, grant, first)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keyThatAwaitsItsMoveIsDeliveredOnceTheRedrivePolicyIsRemoved(boolean isRejected) {
@@ -143,6 +174,11 @@ class SqsSemanticsTest {
         .setNamespace(Idempotency.Namespace.SQS_DEDUPLICATION)
         .setExactWindowMs(300_000);
     return message;
+  }
+
+  /** Returns the lease's remaining milliseconds, or 0 if {@code change} is refused. */
+  private static int renewLease(TestWorker worker, Grant grant, Renew.Builder change) {
+    return worker.renew(grant, change).getFinalResponse().getRenew().getRemainingMs();
   }
 
   private static Renew.Builder createChange(long dateMs, int invocationHash, int leaseMs) {

@@ -81,7 +81,7 @@ public final class LeaseHandler {
         (entry, lease) -> {
           Failure late =
               renew.hasStamp()
-                  ? leases.admitVisibilityChange(entry, lease, renew.getStamp())
+                  ? leases.admitVisibilityChange(entry, lease, renew.getStamp(), renew.getLeaseMs())
                   : null;
           if (late != null) {
             return Response.newBuilder().setFailure(late);
@@ -140,7 +140,7 @@ public final class LeaseHandler {
               .formatted(index, lease.getCommittedCount()));
     }
     Failure late =
-        nack.hasStamp() ? leases.admitVisibilityChange(entry, lease, nack.getStamp()) : null;
+        nack.hasStamp() ? leases.admitVisibilityChange(entry, lease, nack.getStamp(), 0) : null;
     if (late != null) {
       return Response.newBuilder().setFailure(late);
     }

@@ -322,16 +322,20 @@ public final class LeaseTable {
     return (int) Math.max(0, lease.getDeadlineMs() - nowMs);
   }
 
-  /** Records an SQS request's change of a lease, or returns the refusal of a late one. */
-  @Nullable Failure admitVisibilityChange(KeyEntry entry, Lease lease, RequestStamp stamp) {
+  /**
+   * Records an SQS change to a timeout of {@code leaseMs}, or returns the refusal of a late one.
+   */
+  @Nullable Failure admitVisibilityChange(
+      KeyEntry entry, Lease lease, RequestStamp stamp, int leaseMs) {
     if (!runtime.catalog.hasFeatureLevel(FeatureLevel.V5)) {
       return null;
     }
     RequestHistory changes = lease.getVisibilityChanges();
-    // The consumer's clock may have any skew, so the shard's cannot outvote it.
-    Failure failure = RequestHistories.checkStamp(changes, stamp, Long.MAX_VALUE);
+    boolean shortens = metadata.getClockMs() + leaseMs < lease.getDeadlineMs();
+    Failure failure =
+        RequestHistories.checkLeaseStamp(changes, stamp, shortens, runtime.loop.getWallClockMs());
     if (failure == null) {
-      editor.setVisibilityChanges(entry, RequestHistories.addStamp(changes, stamp));
+      editor.setVisibilityChanges(entry, RequestHistories.addLeaseStamp(changes, stamp));
     }
     return failure;
   }
