@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix, from feature level 5 |
 |---|---|---|
-| A copy of a purge deleted later sends. | Its date was compared only with the queue's last change, which a purge does not set. | The controller records each purge's date and invocation ID before it starts, and admits one copy. The others fail once that one has ended. |
+| A copy of a purge deleted later sends. | Its date was compared only with the queue's last change, which a purge does not set. | The controller records each purge's date and invocation ID before it starts, and admits one copy. The others fail once that one has ended. It [confirms the record](overtaken-sqs-purge.md) before it deletes. |
 | A copy of a visibility change ended an extended lease. | Neither was compared. | The lease's row records both. A repeat of the last change is applied again, as is [an extension with an earlier date](sqs-extension-refused-by-skew.md). |
 | A copy of a send was stored in a recreated queue. | The new queue had no record of it. | The queue's record has the time of its predecessor's deletion, and earlier sends are refused. |
 | One change under a clock that was an hour ahead blocked all administration for that hour. | The stored time was trusted. | At any level, it is ignored while it is over 60 s ahead of both the caller and the broker. |

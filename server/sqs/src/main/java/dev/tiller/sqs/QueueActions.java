@@ -4,15 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.ErrorCode;
-import dev.tiller.gateway.api.ReplyDelay;
 import dev.tiller.gateway.json.JsonOutput;
-import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.DeleteQueue;
 import dev.tiller.protocol.wire.ListQueues;
 import dev.tiller.protocol.wire.PutQueue;
 import dev.tiller.protocol.wire.QueueChanges;
-import dev.tiller.protocol.wire.QueueEntry;
 import dev.tiller.protocol.wire.QueuePage;
 import dev.tiller.protocol.wire.SqsSettings;
 import dev.tiller.protocol.wire.Tag;
@@ -20,9 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** The actions on queues, their attributes and their tags. */
 final class QueueActions {
@@ -164,63 +158,6 @@ final class QueueActions {
                         ControllerRequest.newBuilder()
                             .setDeleteQueue(deletion.setQueueId(entry.getQueue().getQueueId()))))
         .thenApply(response -> Map.of());
-  }
-
-  /** Succeeds only once every message is deleted. An SDK's retry deletes the rest. */
-  static CompletableFuture<?> purgeQueue(SqsRequest request) {
-    request.parameters().allowOnly("QueueUrl");
-    long dateMs = request.requireAdminDateMs();
-    long deadlineMs = getMonotonicMs() + Limits.LAST_HTTP_PURGE_STEP_MS;
-    PutQueue.Builder record =
-        PutQueue.newBuilder()
-            .setName(request.getQueue())
-            .setMode(PutQueue.Mode.UPDATE)
-            .setPurge(
-                request.createStamp(dateMs).setExecutionId(ThreadLocalRandom.current().nextLong()));
-    return request
-        .getCalls()
-        .writeController(ControllerRequest.newBuilder().setPutQueue(record))
-        .exceptionallyCompose(QueueActions::awaitOtherCopy)
-        .thenCompose(
-            response ->
-                startPurge(request, response.getQueue(), dateMs, deadlineMs - getMonotonicMs()))
-        .thenApply(count -> Map.of());
-  }
-
-  /** Reports {@code failure} only once the copy of the purge that was admitted has ended. */
-  private static <T> CompletableFuture<T> awaitOtherCopy(Throwable failure) {
-    SqsException refusal = SqsException.fromFailure(failure);
-    return ReplyDelay.delayReply(
-            refusal.getError() == SqsError.REQUEST_SUPERSEDED ? Limits.LAST_HTTP_PURGE_STEP_MS : 0)
-        .thenCompose(unused -> CompletableFuture.failedFuture(refusal));
-  }
-
-  private static CompletableFuture<Long> startPurge(
-      SqsRequest request, QueueEntry entry, long dateMs, long timeoutMs) {
-    String queue = entry.getQueue().getName();
-    SqsRequest.checkDate(dateMs, entry.getChangedAtMs(), queue);
-    if (timeoutMs <= 0) {
-      throw SqsError.SERVICE_UNAVAILABLE.createException("the purge has not started in time");
-    }
-    return request
-        .http()
-        .cancelOnDisconnect(
-            request
-                .http()
-                .getMessageAdmin()
-                .purgeQueue(queue, entry.getQueue().getQueueId(), count -> {}))
-        .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
-        .exceptionally(
-            failure -> {
-              throw failure instanceof TimeoutException
-                  ? SqsError.INTERNAL_FAILURE.createException(
-                      "the purge has not finished in time; repeat it to delete the other messages")
-                  : SqsException.fromFailure(failure);
-            });
-  }
-
-  private static long getMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   private static CompletableFuture<?> updateQueue(

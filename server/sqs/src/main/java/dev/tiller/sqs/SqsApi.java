@@ -70,7 +70,7 @@ public final class SqsApi {
       case "ChangeMessageVisibilityBatch" -> LeaseActions::changeVisibilityBatch;
       case "CreateQueue" -> QueueActions::createQueue;
       case "DeleteQueue" -> QueueActions::deleteQueue;
-      case "PurgeQueue" -> QueueActions::purgeQueue;
+      case "PurgeQueue" -> QueuePurge::purgeQueue;
       case "GetQueueUrl" -> QueueActions::getQueueUrl;
       case "ListQueues" -> QueueActions::listQueues;
       case "ListDeadLetterSourceQueues" -> QueueActions::listSourceQueues;
