@@ -85,6 +85,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [rolling-restart.md](rolling-restart.md) | Rolling restarts |
 | [row-mutation-log.md](row-mutation-log.md) | The log carries row mutations, not commands |
 | [scale-scenarios.md](scale-scenarios.md) | What the scale scenarios found |
+| [seeds-of-release-0.5.md](seeds-of-release-0.5.md) | Seeds and planted bugs for the fixes of release 0.5.0 |
 | [segment-allocation.md](segment-allocation.md) | Allocating log segments |
 | [send-throttling.md](send-throttling.md) | Throttling sends |
 | [sends-beside-a-backlog.md](sends-beside-a-backlog.md) | Sends beside a backlog |

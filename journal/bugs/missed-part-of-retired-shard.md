@@ -15,5 +15,8 @@ A rolled-back disk gets the same answer, as it would from the parent's snapshot.
 **Cost.** One local record, and one fetch of the metadata at a directory's first start with this release. The earlier rules stay for shards from before that start.
 A broker must keep its record of each removed replica, as it did.
 
+**Open.** Seed 41013655 on e78615a6 still ends with two empty voters. Its third broker got no reply from the controller between 0.9 s after the init and its crash,
+so it probably had no origin yet; the record itself was not inspected. A broker that forms a new cluster has no earlier disk, and could store the origin 0 with its identity.
+
 **Tests.** `MissedMergeScenarioTest.brokerThatMissedAPartOfARetiredShardIsNoLostDisk`; `MissingReplicaTest.partWhoseOfferComesFirstIsNoLostDiskAfterARestart` and
 `missedShardIsNoLostDiskOnlyIfItIsNewerThanTheDiskAndHasTheBrokerAsAVoter`; `ShardMergeTest.onlyAnErasedDiskCountsLaterShardsAsPossiblyLost`.

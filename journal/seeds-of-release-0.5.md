@@ -1,0 +1,25 @@
+# Seeds and planted bugs for the fixes of release 0.5.0
+
+The fixes changed elections, demotions, the restart rule and merges. Fresh seeds ran in blocks of 2,000, each on the newest commit, and no failure was repeated until it passed.
+
+| Seeds | Commit | Failures |
+|---|---|---|
+| 41000001 to 41004000 | 886aaebe, b4ad1a44 | None |
+| 41004001 to 41006000 | 0086d9a4 | 41005419: one follower is cut off while the other is 270 entries behind. The trace shows it catching up, but the leader commits nothing for over 3 s. |
+| 41006001 to 41008000 | d45f78c2 | 41007518: the same report, with a follower 1,090 entries behind. It was not traced. |
+| 41008001 to 41012000 | 26836db1, e410f918 | None |
+| 41012001 to 41014000 | e78615a6 | 41013655: [two empty voters](bugs/missed-part-of-retired-shard.md) |
+| 41014001 to 41020000 | ec937e25 | None |
+
+Only the last 10,000 have the fault that disturbs a merge. Seed 7100456 failed on an unpublished commit: the controller's leader had stalled reads while two of its five voters needed older entries. That is not fixed.
+
+## Gaps
+
+- The simulator missed two halts of leaders that a model tester found, probably because no seed fills the budget for a topic's copies.
+- Four planted merge bugs ran only on the tree just before 88607bed.
+- `former-member-counts-as-unverified` includes `former-member-supports-stale-leader` and fails on the same seed, so its own change may go undetected.
+- `unverified-replica-votes` and `transfer-lacks-cut-number` are first caught by checks of progress. Neither failure was traced to its planted bug.
+
+## Tests on a loaded machine
+
+At a load average of 260 on 32 cores, 18 system tests of 584ce678 failed, mostly with timeouts of 8 s. The brokers' logs were not kept.
