@@ -71,4 +71,4 @@ The price is a second interpreter, and that a paused worker keeps its leases for
 ## Test
 
 In `worker.test.js`, "commits and renewals leave between synchronous handlers" fails without the time slices, and both "a lease is renewed" tests fail without the thread.
-In `test_contention.py`, 38 handlers started without the check, where the test allows 24. Its test of handlers that become busy together fails without the process.
+In `test_contention.py`, 64 handlers start without the check, where the test [expects 4](test-counted-on-a-fair-interpreter-lock.md). Its test of handlers that become busy together fails without the process.

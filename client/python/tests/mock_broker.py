@@ -107,9 +107,9 @@ def create_problem(code: str) -> JsonObject:
     return {"code": code, "detail": "scripted"}
 
 
-def wait_until(predicate: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_S
+def wait_until(predicate: Callable[[], object], timeout: float = TIMEOUT_S) -> None:
+    deadline = time.monotonic() + timeout
     while not predicate():
         if time.monotonic() > deadline:
-            raise AssertionError(f"the condition was false for {TIMEOUT_S} s")
+            raise AssertionError(f"the condition was false for {timeout} s")
         time.sleep(0.01)

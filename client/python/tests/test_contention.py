@@ -1,29 +1,50 @@
-"""Workers whose handlers use the CPU. They run in another process than the mock broker."""
+"""Workers whose handlers use the CPU. The interpreter lock is not fair, so no test relies on it."""
 
+import logging
 import signal
 import subprocess
 import sys
+import threading
 import time
 import unittest
 from itertools import pairwise
+from unittest import mock
 
-from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, wait_until
+import tiller
+from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, create_delivery, wait_until
+from tiller._contention import PROBE_ACQUISITION_COUNT, is_interpreter_contended
+from tiller._renewer import LeaseRenewer
+
+logging.getLogger("tiller").addHandler(logging.NullHandler())
 
 HANDLER_COUNT = 64
+KEYS = [str(index) for index in range(HANDLER_COUNT)]
+SHORT_LEASE_MS = 600
 
-# Each handler reports its start, waits for the given number of handlers, and never ends.
+# The handlers wait for each other, report their start, and never end.
 WORKER_SCRIPT = f"""
-import os, sys, threading, tiller
+import ctypes, os, sys, threading, tiller
 
-barrier = threading.Barrier(int(sys.argv[2]))
+# The functions of a PyDLL do not release the interpreter lock.
+libc = ctypes.PyDLL(None)
+
+def report_start():
+    libc.write(1, b".", 1)
+    if "hold-lock" in sys.argv:
+        libc.pause()
+
+barrier = threading.Barrier({HANDLER_COUNT}, report_start)
 
 def handle_message(message, transaction):
-    os.write(1, b".")
     barrier.wait()
     while True:
         pass
 
-sys.frozen = sys.argv[3] == "True"
+sys.frozen = "frozen" in sys.argv
+if "hold-lock" in sys.argv:
+    tiller._contention.MIN_HEARTBEAT_TIMEOUT_S = {TIMEOUT_S}
+# Other processes must not delay the start.
+tiller._worker.is_interpreter_contended = lambda _: False
 client = tiller.Client(sys.argv[1])
 client.start_worker("queue", handle_message, concurrency={HANDLER_COUNT})
 sys.stdin.read()
@@ -31,7 +52,91 @@ os._exit(0)
 """
 
 
+class SimulatedInterpreter:
+    """The clock of the probe. A sleep takes one switch interval for each busy handler."""
+
+    def __init__(self) -> None:
+        self.are_handlers_busy = True
+        self.handler_count = 0
+        self.sleep_count = 0
+        self._time = 0.0
+
+    def monotonic(self) -> float:
+        return self._time
+
+    def sleep(self, duration: float) -> None:
+        busy_count = self.handler_count if self.are_handlers_busy else 0
+        self._time += duration + busy_count * sys.getswitchinterval()
+        self.sleep_count += 1
+
+
 class ContentionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.broker = MockBroker()
+        self.addCleanup(self.broker.close)
+        self.client = tiller.Client(self.broker.url)
+        self.addCleanup(self.client.close, 0)
+        self.released = threading.Event()
+        self.addCleanup(self.released.set)
+
+    def test_busy_handlers_delay_the_start_of_others(self) -> None:
+        interpreter = self.enterContext(
+            mock.patch("tiller._contention.time", SimulatedInterpreter())
+        )
+        worker = self.client.start_worker(
+            "queue", lambda *_: self.released.wait(2 * TIMEOUT_S), concurrency=HANDLER_COUNT
+        )
+        pool = worker._pool
+        submit_task = pool.submit_task
+
+        def count_handler(task: object) -> None:
+            interpreter.handler_count += 1
+            submit_task(task)
+
+        self.enterContext(mock.patch.object(pool, "submit_task", count_handler))
+        self.broker.deliver_keys(*KEYS, lease_ms=4000)
+
+        wait_until(
+            lambda: interpreter.sleep_count >= 10 * PROBE_ACQUISITION_COUNT
+            or interpreter.handler_count > 4
+        )
+        self.assertEqual(interpreter.handler_count, 4)
+
+        interpreter.are_handlers_busy = False
+        wait_until(lambda: interpreter.handler_count == HANDLER_COUNT)
+
+    def test_probe_detects_busy_threads(self) -> None:
+        def use_cpu() -> None:
+            while not self.released.is_set():
+                pass
+
+        for _ in range(4):
+            threading.Thread(target=use_cpu, daemon=True).start()
+
+        wait_until(lambda: is_interpreter_contended(lease_duration=4))
+
+    def test_renewal_process_is_told_to_take_over_before_a_lease_expires(self) -> None:
+        self.enterContext(mock.patch("tiller._renewer.time", monotonic=lambda: 100.0))
+        renewer = LeaseRenewer(self.client._resources.transport)
+        self.addCleanup(renewer.close)
+        for key in KEYS:
+            renewer.add_lease(create_delivery(key, lease_ms=SHORT_LEASE_MS), request_time=100.0)
+        backup_renewer = self.client._resources.backup_renewer
+        backup_renewer.renewers.add(renewer)
+        self.enterContext(mock.patch.object(backup_renewer, "_start_process"))
+        write_line = self.enterContext(mock.patch.object(backup_renewer, "_write_line"))
+
+        backup_renewer.publish_leases()
+
+        heartbeat_timeout, entries = write_line.call_args.args[0]
+        self.assertGreater(heartbeat_timeout, 5)
+        takeover_times = {handle: round(due_time, 3) for handle, _, due_time in entries}
+        self.assertEqual(takeover_times, dict.fromkeys(KEYS, 100.3))
+
+
+class RenewalProcessTest(unittest.TestCase):
+    """The worker runs in another process than the mock broker."""
+
     def setUp(self) -> None:
         self.broker = MockBroker()
         self.addCleanup(self.broker.close)
@@ -43,52 +148,37 @@ class ContentionTest(unittest.TestCase):
             self.renewal_times.append(time.monotonic())
         return self.broker.create_reply(request)
 
-    def start_worker(
-        self, lease_ms: int, barrier_size: int, is_frozen: bool = False
-    ) -> subprocess.Popen[bytes]:
-        self.broker.deliver_keys(*map(str, range(HANDLER_COUNT)), lease_ms=lease_ms)
-        command = [sys.executable, "-B", "-c", WORKER_SCRIPT, self.broker.url, str(barrier_size)]
-        command.append(str(is_frozen))
+    def start_busy_worker(self, *options: str) -> subprocess.Popen[bytes]:
+        self.broker.deliver_keys(*KEYS, lease_ms=SHORT_LEASE_MS)
+        command = [sys.executable, "-B", "-c", WORKER_SCRIPT, self.broker.url, *options]
         pipe = subprocess.PIPE
         process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe)
         self.enterContext(process)
         self.addCleanup(process.kill)
-        return process
-
-    def test_busy_handlers_delay_the_start_of_others(self) -> None:
-        process = self.start_worker(lease_ms=4000, barrier_size=1)
-
-        wait_until(lambda: len(self.renewal_times) >= 6)
-        process.kill()
-
-        started_count = len(process.communicate()[0])
-        self.assertIn(started_count, range(4, 25))
-
-    def start_busy_worker(self, is_frozen: bool = False) -> subprocess.Popen[bytes]:
-        process = self.start_worker(lease_ms=600, barrier_size=HANDLER_COUNT, is_frozen=is_frozen)
         assert process.stdout
-        process.stdout.read(HANDLER_COUNT)
+        self.assertEqual(process.stdout.read(1), b".")
         return process
 
-    def wait_until_renewals_stop(self) -> None:
-        wait_until(lambda: time.monotonic() - self.renewal_times[-1] > 2)
+    def wait_for_timely_renewals(self, timeout: float) -> None:
+        """Waits for 10 renewals that each precede the expiry, whatever stalls lie between them."""
+        start_index = len(self.renewal_times)
+
+        def count_timely_renewals() -> int:
+            times = self.renewal_times[start_index:]
+            return sum(end - start < SHORT_LEASE_MS / 1000 for start, end in pairwise(times))
+
+        wait_until(lambda: count_timely_renewals() >= 10, timeout)
 
     def test_handlers_that_become_busy_together_keep_short_leases(self) -> None:
-        self.check_short_leases(is_frozen=False)
+        self.start_busy_worker("hold-lock")
+
+        self.wait_for_timely_renewals(TIMEOUT_S)
 
     @unittest.expectedFailure
     def test_busy_handlers_keep_short_leases_without_a_renewal_process(self) -> None:
-        self.check_short_leases(is_frozen=True)
+        self.start_busy_worker("hold-lock", "frozen")
 
-    def check_short_leases(self, is_frozen: bool) -> None:
-        self.start_busy_worker(is_frozen)
-
-        start_time = time.monotonic()
-        time.sleep(5)
-
-        later_times = [moment for moment in self.renewal_times if moment > start_time]
-        times = [start_time, *later_times, time.monotonic()]
-        self.assertLess(max(end - start for start, end in pairwise(times)), 0.6)
+        self.wait_for_timely_renewals(timeout=5)
 
     def test_renewals_stop_while_the_worker_is_paused(self) -> None:
         process = self.start_busy_worker()
@@ -96,7 +186,7 @@ class ContentionTest(unittest.TestCase):
 
         process.send_signal(signal.SIGSTOP)
 
-        self.wait_until_renewals_stop()
+        wait_until(lambda: time.monotonic() - self.renewal_times[-1] > 2)
 
     def test_renewal_process_ends_with_a_killed_worker(self) -> None:
         process = self.start_busy_worker()
