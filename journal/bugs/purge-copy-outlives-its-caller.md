@@ -12,7 +12,6 @@ and ran on for up to 10 s after the ticket's issue.
 | Delay the reply of a request that has made no deleting step | Chosen. Such a step invalidates the tickets of all copies, so afterwards none can run. |
 
 **Fix.** A request starts steps for 5 s instead of 7 s, so every copy has ended 8 s after the ticket's issue, and the delayed reply stays within the gateway's 10 s.
-A refusal with a `retry_url` is not delayed: its fresh ticket would expire, and the caller is told to continue.
 
 **Cost.** A long purge takes 40% more requests. A purge that is overtaken or fails at its start is answered after 8 s.
 

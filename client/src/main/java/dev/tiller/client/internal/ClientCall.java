@@ -513,10 +513,12 @@ public final class ClientCall<T> implements Resource {
       if (proxiedTicket != null
           && response.getFailure().hasTicket()
           && (!earlierOutcomeUnknown || proxiedTicket.equals(Ticket.getDefaultInstance()))) {
-        String ticket =
-            ProxiedTickets.formatTicket(
-                response.getFailure().getTicket(), proxiedRouteKey, requestId);
-        endOperation(() -> future.completeExceptionally(new StaleTicketException(ticket)));
+        Ticket fresh = response.getFailure().getTicket();
+        StaleTicketException refusal =
+            new StaleTicketException(
+                ProxiedTickets.formatTicket(fresh, proxiedRouteKey, requestId),
+                ProxiedTickets.computeMinAgeMs(proxiedTicket, proxiedRouteKey, fresh));
+        endOperation(() -> future.completeExceptionally(refusal));
       } else {
         callback.onOutcome(response, earlierOutcomeUnknown);
       }

@@ -3,6 +3,7 @@ package dev.tiller.client.internal;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.protocol.wire.Ticket;
 import java.util.Base64;
 import java.util.function.Supplier;
@@ -48,6 +49,17 @@ public final class ProxiedTickets {
     return !ticket.hasRouteKey() || ticket.getRouteKey() == routeKey
         ? ticket
         : Ticket.getDefaultInstance();
+  }
+
+  /** Returns {@link StaleTicketException#getMinAgeMs} for a ticket that a leader has replaced. */
+  static long computeMinAgeMs(Ticket refused, long routeKey, Ticket fresh) {
+    if (restrictTicket(refused, routeKey).equals(Ticket.getDefaultInstance())) {
+      return Long.MAX_VALUE;
+    }
+    // The clocks of two issuers cannot be compared.
+    return refused.getIssuerId() == fresh.getIssuerId()
+        ? Math.max(0, fresh.getExpiresAtMs() - refused.getExpiresAtMs())
+        : 0;
   }
 
   private static String encodeTicket(Ticket ticket) {

@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.MockBroker;
 import dev.tiller.transport.ClientHeap;
@@ -123,8 +124,6 @@ class AdminScanTest {
 
   @Test
   void overtakenPurgeIsAnsweredOnlyOnceItsCopyHasEnded() throws Exception {
-    Response.Builder stale = Failures.createResponse(FailureCode.STALE_TICKET, "scripted");
-    stale.getFailureBuilder().getTicketBuilder().setIssuerId(1);
     Response.Builder firstStep = Response.newBuilder();
     firstStep.getShardAdminBuilder().getNextTicketBuilder().setIssuerId(1);
     firstStep
@@ -132,19 +131,87 @@ class AdminScanTest {
         .getNextCursorBuilder()
         .setRouteKey(RouteKeys.getQueueStart(1))
         .setPurgeToken(5);
-    String path = "/v1/queues/live/purge?ticket=";
-    CompletableFuture<String> refusal = postRequest(path);
-    answerNextCall(stale);
-    String ticket = new ObjectMapper().readTree(refusal.join()).get("ticket").asText();
+    String path = fetchPurgeUrl();
 
     long startNanos = System.nanoTime();
-    CompletableFuture<String> reply = postRequest(path + ticket);
+    CompletableFuture<String> reply = postRequest(path);
     answerNextCall(firstStep);
-    answerNextCall(stale);
+    answerNextCall(createStaleRefusal(1, 0));
 
     assertThat(reply.join()).contains("\"complete\":false");
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThanOrEqualTo(Duration.ofSeconds(8));
+  }
+
+  @Test
+  void stalePurgeIsRefusedOnlyOnceItsCopyHasEndedAndGetsALaterTicket() throws Exception {
+    String path = fetchPurgeUrl();
+
+    long startNanos = System.nanoTime();
+    CompletableFuture<String> reply = postRequest(path);
+    answerNextCall(createStaleRefusal(1, 7000));
+    await().until(() -> reply.isDone() || !pageCalls.isEmpty());
+
+    assertThat(reply).isNotDone();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    assertThat(pageCalls.element().getRequest().getTicket()).isEqualTo(Ticket.getDefaultInstance());
+    answerNextCall(createStaleRefusal(1, 8000));
+    String ticket = new ObjectMapper().readTree(reply.join()).get("ticket").asText();
+    assertThat(Ticket.parseFrom(Base64.getUrlDecoder().decode(ticket)).getExpiresAtMs())
+        .isEqualTo(8000);
+  }
+
+  @Test
+  void purgeWhoseCopiesHaveEndedIsRefusedWithoutAnotherStep() throws Exception {
+    CompletableFuture<String> reply = postRequest(fetchPurgeUrl());
+    answerNextCall(createStaleRefusal(1, 8000));
+
+    assertThat(reply.join()).contains("retry_url");
+    assertThat(pageCalls).isEmpty();
+  }
+
+  /** The gateway refuses the second request before its operation, as it does under overload. */
+  @Test
+  void refusalsThatACopyMayEscapeAreDelayed() throws Exception {
+    String path = fetchPurgeUrl();
+    HttpRequest misdirectedRequest =
+        HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + httpPort + path))
+            .header("Tiller-Cluster-Id", "other")
+            .POST(HttpRequest.BodyPublishers.noBody())
+            .build();
+
+    long startNanos = System.nanoTime();
+    CompletableFuture<String> afterLeaderChange = postRequest(path);
+    CompletableFuture<String> misdirected =
+        HttpClient.newHttpClient()
+            .sendAsync(misdirectedRequest, HttpResponse.BodyHandlers.ofString())
+            .thenApply(HttpResponse::body);
+    answerNextCall(createStaleRefusal(2, 60_000));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> afterLeaderChange.isDone() || misdirected.isDone() || !pageCalls.isEmpty());
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(8));
+    assertThat(misdirected.join()).contains("UNAVAILABLE");
+  }
+
+  /** Returns a purge's URL with a ticket of issuer 1, whose {@code expires_at_ms} is 0. */
+  private String fetchPurgeUrl() throws IOException {
+    CompletableFuture<String> refusal = postRequest("/v1/queues/live/purge?ticket=");
+    answerNextCall(createStaleRefusal(1, 0));
+    return new ObjectMapper().readTree(refusal.join()).get("retry_url").asText();
+  }
+
+  private static Response.Builder createStaleRefusal(long issuerId, long expiresAtMs) {
+    Response.Builder refusal = Failures.createResponse(FailureCode.STALE_TICKET, "scripted");
+    refusal
+        .getFailureBuilder()
+        .getTicketBuilder()
+        .setIssuerId(issuerId)
+        .setExpiresAtMs(expiresAtMs);
+    return refusal;
   }
 
   private void answerNextCall(Response.Builder response) {

@@ -90,6 +90,7 @@ class OpenApiTest {
                   route.methods().iterator().next()
                       + " "
                       + route.getPath().replaceAll(":(\\w+)", "{$1}"))
+          .distinct()
           .toList();
     } finally {
       vertx.close().await();

@@ -13,6 +13,7 @@ import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.spi.PurgeListener;
+import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ExtendedProblemException;
@@ -23,7 +24,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,6 +32,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The routes with which an operator retries, deletes and moves messages. */
@@ -59,8 +61,7 @@ public final class RepairApi {
   private static final RedriveOptions REDRIVE_DEFAULTS =
       RedriveOptions.DEFAULT.withMaxCount(10_000).withTimeout(Duration.ofMillis(BULK_TIMEOUT_MS));
 
-  private static final Set<ErrorCode> TRANSIENT_CODES =
-      Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE);
+  private static final String PURGE_PATH = "/v1/queues/:queue/purge";
 
   private static final int RETRY_PAGE_SIZE = 1000;
 
@@ -74,7 +75,8 @@ public final class RepairApi {
         "/v1/heads/:head/discard",
         request -> resolveHead(request, MessageAdmin::discardHead));
     api.addRoute(POST, "/v1/queues/:queue/retry", RepairApi::retryParkedKeys, "after");
-    api.addRoute(POST, "/v1/queues/:queue/purge", RepairApi::purgeQueue, "id", "ticket", "after");
+    api.addRoute(POST, PURGE_PATH, RepairApi::purgeQueue, "id", "ticket", "after");
+    api.delayRefusals(POST, PURGE_PATH, PURGE_COPY_LIFETIME_MS);
     api.addRoute(POST, "/v1/queues/:queue/redrive", RepairApi::redriveMessages);
   }
 
@@ -134,37 +136,50 @@ public final class RepairApi {
             stopSignal.complete(null);
           }
         };
+    Function<Integer, CompletableFuture<Long>> starter =
+        queueId ->
+            startPurge(request, queueId, listener, stopSignal)
+                .orTimeout(BULK_TIMEOUT_MS - getElapsedMs(startNanos), TimeUnit.MILLISECONDS);
     // A ticket is valid for only one queue ID, so it needs no id.
+    Supplier<CompletableFuture<Long>> ticketedStarter = () -> starter.apply(request.findQueueId());
     CompletableFuture<Long> purge =
         request.hasTicket()
-            ? request.startWrite(
-                () -> startPurge(request, request.findQueueId(), listener, stopSignal))
-            : AdminApi.startQueueWrite(
-                request, queueId -> startPurge(request, queueId, listener, stopSignal));
+            ? request.startWrite(ticketedStarter)
+            : AdminApi.startQueueWrite(request, starter);
     String ticket = request.findQueryParameter("ticket");
     return purge
-        .thenApply(count -> new Progress(count, null).formatReply())
         .exceptionallyCompose(
-            failure -> {
-              // The second step invalidates the ticket. Until then, a proxy's copy of this request
-              // may be the one that runs, and the caller must not learn of an end before it has.
-              boolean mayHaveRunningCopy =
-                  ticket != null
-                      && !ticket.isEmpty()
-                      && stepCount.get() < 2
-                      && isTransient(failure);
-              long delayMs =
-                  mayHaveRunningCopy ? PURGE_COPY_LIFETIME_MS - getElapsedMs(startNanos) : 0;
-              return ReplyDelay.delayReply(delayMs)
-                  .thenApply(
-                      unused -> formatInterruptedPurge(failure, requireNonNull(progress.get())));
-            });
+            // The second step invalidates the ticket. Until then, a proxy's copy of this request
+            // may be the one that runs, and the caller must not learn of an end before it has.
+            failure ->
+                ticket != null && !ticket.isEmpty() && stepCount.get() < 2
+                    ? failAfterCopies(request, failure, startNanos, ticketedStarter)
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(count -> new Progress(count, null).formatReply())
+        .exceptionally(failure -> formatInterruptedPurge(failure, requireNonNull(progress.get())));
   }
 
-  /** Returns whether another copy of the request may have escaped {@code failure}. */
-  private static boolean isTransient(Throwable failure) {
-    return !(failure.getCause() instanceof TillerException exception)
-        || TRANSIENT_CODES.contains(exception.getCode());
+  /** Reports {@code failure} once no request with the same ticket can delete a later message. */
+  private static CompletableFuture<Long> failAfterCopies(
+      ApiRequest request,
+      Throwable failure,
+      long startNanos,
+      Supplier<CompletableFuture<Long>> starter) {
+    long delayMs = PURGE_COPY_LIFETIME_MS - getElapsedMs(startNanos);
+    if (failure.getCause() instanceof TillerException refusal) {
+      if (refusal.getCode() == ErrorCode.INVALID_REQUEST) {
+        delayMs = 0;
+      } else if (refusal.getCause() instanceof StaleTicketException stale) {
+        delayMs = Math.min(delayMs, PURGE_COPY_LIFETIME_MS - stale.getMinAgeMs());
+        if (delayMs > 0) {
+          // The refusal's fresh ticket would expire during the delay.
+          return ReplyDelay.delayReply(delayMs)
+              .thenCompose(unused -> request.renewStaleTicket(starter));
+        }
+      }
+    }
+    return ReplyDelay.delayReply(delayMs)
+        .thenCompose(unused -> CompletableFuture.failedFuture(failure));
   }
 
   private static long getElapsedMs(long startNanos) {
@@ -186,7 +201,7 @@ public final class RepairApi {
             request.findQueryParameter("after"),
             listener);
     stopSignal.thenRun(() -> operation.cancel(false));
-    return operation.orTimeout(BULK_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    return operation;
   }
 
   private static ObjectNode formatInterruptedPurge(Throwable failure, Progress progress) {

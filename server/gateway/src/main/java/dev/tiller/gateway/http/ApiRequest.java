@@ -156,7 +156,17 @@ public final class ApiRequest {
    */
   public <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> starter) {
     return mapStaleTicket(
-        startWhenConnected(starter), ticket -> GuardProblems.createStaleTicket(context, ticket));
+        startWhenConnected(starter), stale -> GuardProblems.createStaleTicket(context, stale));
+  }
+
+  /**
+   * Fails as {@link #startWrite} does for a stale ticket, with one that is issued now. The write
+   * changes nothing. Any thread may call this.
+   */
+  public <T> CompletableFuture<T> renewStaleTicket(Supplier<CompletableFuture<T>> starter) {
+    return mapStaleTicket(
+        ClientGroup.startWithTicket("", starter),
+        stale -> GuardProblems.createStaleTicket(context, stale));
   }
 
   /**
@@ -223,7 +233,7 @@ public final class ApiRequest {
       Map<String, String> identity, Supplier<CompletableFuture<T>> starter) {
     return mapStaleTicket(
         ClientGroup.startWithTicket("", starter),
-        ticket -> GuardProblems.createGuardRequired(context, identity, ticket));
+        stale -> GuardProblems.createGuardRequired(context, identity, stale.getTicket()));
   }
 
   private <T> CompletionStage<T> startWhenConnected(Supplier<CompletableFuture<T>> starter) {
@@ -258,13 +268,14 @@ public final class ApiRequest {
   }
 
   private static <T> CompletableFuture<T> mapStaleTicket(
-      CompletionStage<T> write, Function<String, ExtendedProblemException> problemFactory) {
+      CompletionStage<T> write,
+      Function<StaleTicketException, ExtendedProblemException> problemFactory) {
     return write
         .exceptionallyCompose(
             failure -> {
               return CompletableFuture.failedFuture(
                   unwrapFailure(failure) instanceof StaleTicketException stale
-                      ? problemFactory.apply(stale.getTicket())
+                      ? problemFactory.apply(stale)
                       : failure);
             })
         .toCompletableFuture();

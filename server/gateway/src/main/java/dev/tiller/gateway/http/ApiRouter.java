@@ -66,6 +66,26 @@ public final class ApiRouter {
     router.route(method, path).handler(context -> onRequest(context, operation, knownNames));
   }
 
+  /**
+   * Delays the refusals that precede a route's operation, if the request has a ticket. The
+   * operation must delay its own.
+   */
+  public void delayRefusals(HttpMethod method, String path, long copyLifetimeMs) {
+    // The router's own error handlers must respond before they return.
+    router
+        .route(method, path)
+        .order(-1)
+        .handler(new RefusalDelay(copyLifetimeMs))
+        .failureHandler(
+            context -> {
+              if (context.failure() instanceof TillerException refusal) {
+                Problems.sendFailure(context, refusal);
+              } else {
+                context.next();
+              }
+            });
+  }
+
   /** Adds a route without query parameters, whose token and failures follow {@code protocol}. */
   public void addForeignRoute(
       HttpMethod method, String path, ForeignProtocol protocol, Operation operation) {
@@ -154,6 +174,7 @@ public final class ApiRouter {
       RequestMemory memory) {
     try (body) {
       memory.reserveBytes(OPERATION_BYTES);
+      RefusalDelay.cancelDelay(context);
       return operation.start(new ApiRequest(context, client, body, memory));
     } catch (IOException | RuntimeException exception) {
       return CompletableFuture.failedFuture(exception);

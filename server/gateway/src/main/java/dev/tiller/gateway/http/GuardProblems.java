@@ -1,7 +1,10 @@
 package dev.tiller.gateway.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.spi.StaleTicketException;
 import dev.tiller.gateway.json.JsonOutput;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import io.vertx.core.MultiMap;
@@ -23,14 +26,18 @@ final class GuardProblems {
         ticket);
   }
 
-  static ExtendedProblemException createStaleTicket(RoutingContext context, String ticket) {
-    return createProblem(
-        context,
-        ErrorCode.CONFLICT,
-        "the ticket is empty, has expired or precedes another write; repeat the request at"
-            + " retry_url",
-        Map.of(),
-        ticket);
+  static ExtendedProblemException createStaleTicket(
+      RoutingContext context, StaleTicketException stale) {
+    ExtendedProblemException problem =
+        createProblem(
+            context,
+            ErrorCode.CONFLICT,
+            "the ticket is empty, has expired or precedes another write; repeat the request at"
+                + " retry_url",
+            Map.of(),
+            stale.getTicket());
+    requireNonNull(problem.getCause()).initCause(stale);
+    return problem;
   }
 
   private static ExtendedProblemException createProblem(

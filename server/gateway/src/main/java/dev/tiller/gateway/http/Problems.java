@@ -51,7 +51,12 @@ public final class Problems {
       context.response().end(Buffer.buffer(JsonOutput.encodeValue(document)));
     } else {
       Problem problem = Problem.fromFailure(failure);
-      sendProblem(context.response(), problem, createDocument(failure, problem));
+      Object document = createDocument(failure, problem);
+      if (problem.code() == ErrorCode.INVALID_REQUEST) {
+        // Every copy of the request is as invalid.
+        RefusalDelay.cancelDelay(context);
+      }
+      RefusalDelay.runAfterDelay(context, () -> sendProblem(context.response(), problem, document));
     }
   }
 
