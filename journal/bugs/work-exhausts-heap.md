@@ -37,6 +37,6 @@ only new message was for a queue was stored without its key. Both are now refuse
 No broker exited. Why that worker was slow was not measured. Alone, a restarted broker drained 3,000 backlogs as fast as before, within the noise of three alternating runs.
 
 **Cost.** A transfer needs two atomic additions at each end. A refused transfer delays its stream by one backoff. Sends and commits for topics get `OVERLOADED`
-from about 15 MiB of uncommitted copies per shard and GiB of heap, where small ones had no limit. The budgets can take 50% of `queue-memory-bytes` in addition, if all are full at once.
+from about 15 MiB of uncommitted copies per shard and GiB of heap, where small ones had no limit. [A later fix](work-budgets-exceed-heap.md) put the budgets within the bound of the heap.
 
 **Tests.** `WorkMemoryTest`, `WorkBudgetTest`.

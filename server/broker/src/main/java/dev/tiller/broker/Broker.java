@@ -192,6 +192,7 @@ public final class Broker {
             loops.size(),
             clientHeap.createPool(
                 "subscriptions", QueueMemory.getSubscriptionBytes(settings.queueMemoryBytes())));
+    clientHeap.addCache(memory.get(0).work().memory()::getExcessBytes);
     PoolGroup pools =
         new PoolGroup(loops, environment.network(), this::createHello, settings.router());
     for (int index = 0; index < loops.size(); index++) {

@@ -21,6 +21,15 @@ public final class MemoryBudget {
     return new Account();
   }
 
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** Returns what the accounts have published. */
+  long getUsedBytes() {
+    return totalBytes.get();
+  }
+
   /** One service's usage of the budget. Owned by the service's loop. */
   public final class Account {
     private long usedBytes;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param deliveries runs from the start of their reads until they are written to the connection
  * @param sessions cached producer sessions
  * @param subscriptions the subscriptions of workers, in addition to the other uses
- * @param work the work in progress, in addition to the other uses
+ * @param work the work in progress, which uses the free part of {@code pinned}
  * @param stateCache this loop's own cache
  * @param stateFilter this loop's own filter
  * @param idempotencyFilter this loop's own filter; once used, they take half of {@code sessions}
@@ -42,7 +42,7 @@ public record QueueMemory(
 
   /**
    * Returns the heap that the uses of {@code totalBytes} can take beyond the frames of requests,
-   * which already include the accepted sends.
+   * which already include the accepted sends, and beyond {@link WorkMemory#getExcessBytes}.
    */
   public static long getMaxHeapBytes(long totalBytes) {
     return totalBytes - getSendBytes(totalBytes) + getSubscriptionBytes(totalBytes);
@@ -73,7 +73,7 @@ public record QueueMemory(
     MemoryBudget sends = new MemoryBudget(getSendBytes(totalBytes));
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
-    WorkBudgets work = WorkBudgets.createForTotal(totalBytes);
+    WorkBudgets work = WorkBudgets.createForTotal(totalBytes, new WorkMemory(pinned, leaseReserve));
     long cacheBytes = totalBytes * 17 / 100 / loopCount;
     long filterBytes = totalBytes / 100 / loopCount;
     return Stream.generate(() -> new StateCache(cacheBytes))

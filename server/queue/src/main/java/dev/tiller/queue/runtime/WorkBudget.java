@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * reached, whatever its size, so the budget is exceeded by at most one. Small reservations have a
  * quarter of the budget to themselves, and never wait behind large ones. Thread-safe.
  *
+ * <p>While the {@link WorkMemory} is exhausted, the limit is the lower {@code guaranteedBytes}.
+ *
  * <p>Work that holds a reservation must not wait for another of the same budget.
  */
 public final class WorkBudget {
@@ -23,9 +25,10 @@ public final class WorkBudget {
   private final Pool smallPool;
   private final Pool largePool;
 
-  WorkBudget(long limitBytes) {
-    smallPool = new Pool(limitBytes / 4);
-    largePool = new Pool(limitBytes - limitBytes / 4);
+  WorkBudget(long limitBytes, long guaranteedBytes, WorkMemory memory) {
+    smallPool = new Pool(limitBytes / 4, guaranteedBytes / 4, memory);
+    largePool =
+        new Pool(limitBytes - limitBytes / 4, guaranteedBytes - guaranteedBytes / 4, memory);
   }
 
   Account openAccount(Executor loop) {
@@ -106,21 +109,31 @@ public final class WorkBudget {
 
   /** The part of the budget for one size class. Only waiting takes its lock. */
   private static final class Pool {
-    final long limitBytes;
     final AtomicLong usedBytes = new AtomicLong();
+    private final long limitBytes;
+    private final long guaranteedBytes;
+    private final WorkMemory memory;
 
     /** The first waiter of each account. */
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
     private volatile boolean hasWaiters;
 
-    Pool(long limitBytes) {
+    Pool(long limitBytes, long guaranteedBytes, WorkMemory memory) {
       this.limitBytes = limitBytes;
+      this.guaranteedBytes = guaranteedBytes;
+      this.memory = memory;
+    }
+
+    /** It is positive, so a waiter always has a holder in this pool whose release admits it. */
+    long getCurrentLimitBytes() {
+      return memory.isExhausted() ? guaranteedBytes : limitBytes;
     }
 
     boolean tryAddBytes(long byteCount, long thresholdBytes) {
       for (long used = usedBytes.get(); used < thresholdBytes; used = usedBytes.get()) {
         if (usedBytes.compareAndSet(used, used + byteCount)) {
+          memory.addBytes(byteCount);
           return true;
         }
       }
@@ -129,6 +142,7 @@ public final class WorkBudget {
 
     void addBytes(long byteCount) {
       usedBytes.addAndGet(byteCount);
+      memory.addBytes(byteCount);
       if (byteCount < 0 && hasWaiters) {
         admitWaiters();
       }
@@ -147,7 +161,8 @@ public final class WorkBudget {
     }
 
     private synchronized void admitWaiters() {
-      while (!waiters.isEmpty() && tryAddBytes(waiters.getFirst().byteCount(), limitBytes)) {
+      while (!waiters.isEmpty()
+          && tryAddBytes(waiters.getFirst().byteCount(), getCurrentLimitBytes())) {
         PoolAccount account = waiters.remove().account();
         account.loop.execute(account::runFirstWaiter);
       }
@@ -172,7 +187,9 @@ public final class WorkBudget {
       if (closed) {
         return;
       }
-      if (waiters.isEmpty() && !pool.hasWaiters && pool.tryAddBytes(byteCount, pool.limitBytes)) {
+      if (waiters.isEmpty()
+          && !pool.hasWaiters
+          && pool.tryAddBytes(byteCount, pool.getCurrentLimitBytes())) {
         task.accept(new Reservation(this, byteCount));
         return;
       }
@@ -183,7 +200,8 @@ public final class WorkBudget {
     }
 
     @Nullable Reservation tryReserveBytes(long byteCount) {
-      long thresholdBytes = pool.limitBytes - pool.limitBytes / 4 - reservedBytes;
+      long limitBytes = pool.getCurrentLimitBytes();
+      long thresholdBytes = limitBytes - limitBytes / 4 - reservedBytes;
       return !closed && pool.tryAddBytes(byteCount, thresholdBytes)
           ? new Reservation(this, byteCount)
           : null;

@@ -4,6 +4,7 @@ package dev.tiller.queue.runtime;
  * A broker's budgets for work in progress. Work that holds a page may wait for a move. No other
  * holder waits for a budget, so they cannot deadlock.
  *
+ * @param memory the heap that the budgets share
  * @param pages the rows that a background scan has read, until it has processed them
  * @param moves the messages that are due, expire or become dead letters, until their batch commits
  * @param keyScans the pages of key rows that deliveries wait for, while they are read
@@ -13,6 +14,7 @@ package dev.tiller.queue.runtime;
  * @param copies the copies of a topic's messages, until their batch commits
  */
 public record WorkBudgets(
+    WorkMemory memory,
     WorkBudget pages,
     WorkBudget moves,
     WorkBudget keyScans,
@@ -27,18 +29,20 @@ public record WorkBudgets(
   private static final long MIN_INCOMING_BYTES = 16 << 20;
 
   /** Sizes the budgets for a broker whose queues have {@code totalBytes}. */
-  static WorkBudgets createForTotal(long totalBytes) {
+  static WorkBudgets createForTotal(long totalBytes, WorkMemory memory) {
     return new WorkBudgets(
-        createBudget(totalBytes, 4),
-        createBudget(totalBytes, 6),
-        createBudget(totalBytes, 6),
-        createBudget(totalBytes, 6),
-        createBudget(totalBytes, 6),
-        new WorkBudget(Math.max(MIN_INCOMING_BYTES, totalBytes * 10 / 100)),
-        createBudget(totalBytes, 12));
+        memory,
+        createBudget(totalBytes * 4 / 100, MIN_LIMIT_BYTES, memory),
+        createBudget(totalBytes * 6 / 100, MIN_LIMIT_BYTES, memory),
+        createBudget(totalBytes * 6 / 100, MIN_LIMIT_BYTES, memory),
+        createBudget(totalBytes * 6 / 100, MIN_LIMIT_BYTES, memory),
+        createBudget(totalBytes * 6 / 100, MIN_LIMIT_BYTES, memory),
+        createBudget(totalBytes * 10 / 100, MIN_INCOMING_BYTES, memory),
+        createBudget(totalBytes * 12 / 100, MIN_LIMIT_BYTES, memory));
   }
 
-  private static WorkBudget createBudget(long totalBytes, int percent) {
-    return new WorkBudget(Math.max(MIN_LIMIT_BYTES, totalBytes * percent / 100));
+  private static WorkBudget createBudget(long shareBytes, long minBytes, WorkMemory memory) {
+    return new WorkBudget(
+        Math.max(minBytes, shareBytes), Math.max(minBytes, shareBytes / 4), memory);
   }
 }

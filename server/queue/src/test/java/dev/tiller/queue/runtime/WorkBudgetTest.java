@@ -12,7 +12,9 @@ class WorkBudgetTest {
   private static final int LIMIT_BYTES = 1 << 20;
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final WorkBudget budget = new WorkBudget(LIMIT_BYTES);
+  private final WorkBudget budget =
+      new WorkBudget(
+          LIMIT_BYTES, LIMIT_BYTES, new WorkMemory(new MemoryBudget(0), new MemoryBudget(0)));
   private final WorkBudget.Account first = budget.openAccount(loop);
   private final WorkBudget.Account second = budget.openAccount(loop);
   private final List<Reservation> reservations = new ArrayList<>();
