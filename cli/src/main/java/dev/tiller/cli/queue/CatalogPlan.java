@@ -129,12 +129,23 @@ final class CatalogPlan {
   private void planTopic(String name, CatalogFile.Topic topic) {
     TopicAdmin topics = admin.getTopicAdmin();
     TopicInfo current = findObject(topics.getTopic(name));
+    // A new topic would drop what is sent before the steps of its subscriptions, which are still
+    // needed if another request or a controller of release 0.4 creates it.
+    Map<String, Map<String, String>> initialFilters = new LinkedHashMap<>();
+    if (current == null) {
+      topic
+          .subscriptions()
+          .forEach(
+              (queue, declared) ->
+                  initialFilters.put(
+                      queue, Objects.requireNonNullElse(declared.headerEquals(), Map.of())));
+    }
     addStep(
         "topic",
         name,
         current,
         new TopicSettings(topic.idempotencyWindow()),
-        () -> topics.putTopic(name, topic.idempotencyWindow()),
+        () -> topics.putTopic(name, topic.idempotencyWindow(), initialFilters),
         () -> topics.putTopic(name));
     Map<String, TopicInfo.Subscription> subscriptions = new HashMap<>();
     if (current != null) {

@@ -26,7 +26,20 @@ public interface TopicAdmin {
    *
    * @param idempotencyWindow as for a queue; null selects the default or leaves the value
    */
-  CompletableFuture<TopicInfo> putTopic(String name, @Nullable Duration idempotencyWindow);
+  default CompletableFuture<TopicInfo> putTopic(String name, @Nullable Duration idempotencyWindow) {
+    return putTopic(name, idempotencyWindow, Map.of());
+  }
+
+  /**
+   * Does the same, and gives a new topic its subscriptions before it accepts a message. An existing
+   * topic keeps its own, and a controller of release 0.4 adds none.
+   *
+   * @param initialSubscriptions the {@code headerEquals} of {@link #putSubscription} by queue
+   */
+  CompletableFuture<TopicInfo> putTopic(
+      String name,
+      @Nullable Duration idempotencyWindow,
+      Map<String, Map<String, String>> initialSubscriptions);
 
   /** Like {@link #putTopic}, but fails with {@code CONFLICT} instead of changing a topic. */
   CompletableFuture<TopicInfo> createTopic(String name, @Nullable Duration idempotencyWindow);

@@ -44,8 +44,21 @@ final class DefaultTopicAdmin implements TopicAdmin {
   }
 
   @Override
-  public CompletableFuture<TopicInfo> putTopic(String name, @Nullable Duration idempotencyWindow) {
-    return startCall(() -> createPutTopic(name, idempotencyWindow), DefaultTopicAdmin::toTopic);
+  public CompletableFuture<TopicInfo> putTopic(
+      String name,
+      @Nullable Duration idempotencyWindow,
+      Map<String, Map<String, String>> initialSubscriptions) {
+    return startCall(
+        () -> {
+          TopicRequest.Builder request = createPutTopic(name, idempotencyWindow);
+          initialSubscriptions.forEach(
+              (queue, filter) ->
+                  request
+                      .getPutTopicBuilder()
+                      .addInitialSubscriptions(createSubscriptionBody(queue, filter)));
+          return request;
+        },
+        DefaultTopicAdmin::toTopic);
   }
 
   @Override
@@ -182,6 +195,11 @@ final class DefaultTopicAdmin implements TopicAdmin {
 
   private static TopicRequest.Builder createPutSubscription(
       String topic, String queue, Map<String, String> headerEquals) {
+    return createRequest(topic).setPutSubscription(createSubscriptionBody(queue, headerEquals));
+  }
+
+  private static PutTopicSubscription.Builder createSubscriptionBody(
+      String queue, Map<String, String> headerEquals) {
     PutTopicSubscription.Builder request = PutTopicSubscription.newBuilder().setQueue(queue);
     headerEquals.forEach(
         (name, value) ->
@@ -189,7 +207,7 @@ final class DefaultTopicAdmin implements TopicAdmin {
                 .addHeaderEqualsBuilder()
                 .setName(StagedMessage.checkText("a header's name", name))
                 .setValue(StagedMessage.checkText("a header's value", value)));
-    return createRequest(topic).setPutSubscription(request);
+    return request;
   }
 
   private static TopicInfo toTopic(TopicPage page) {

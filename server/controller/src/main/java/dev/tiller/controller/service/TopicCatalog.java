@@ -105,6 +105,9 @@ final class TopicCatalog {
           .setIdempotencyWindowMs(queues.toStoredWindowMs(windowMs));
     }
     if (existing == null) {
+      List<PutTopicSubscription> subscriptions =
+          request.getPutTopic().getInitialSubscriptionsList();
+      addInitialSubscriptions(principal, topic, subscriptions, ticket);
       queues.addRecord(topic, guardedRequest.build(), ticket);
     } else if (!topic.build().equals(existing)) {
       refuseIfCreateOnly(request, Topics.describeName(name));
@@ -112,6 +115,25 @@ final class TopicCatalog {
       updateRecord(existing, topic);
     }
     guard.recordSettings(guardedRequest.build());
+  }
+
+  private void addInitialSubscriptions(
+      Principal principal,
+      QueueRecord.Builder topic,
+      List<PutTopicSubscription> requests,
+      Ticket ticket) {
+    String name = topic.getQueue().getName();
+    checkSubscriptionCount(name, requests.size());
+    if (requests.stream().map(PutTopicSubscription::getQueue).distinct().count()
+        < requests.size()) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST, "initial_subscriptions repeats a queue");
+    }
+    for (PutTopicSubscription request : requests) {
+      requireSubscriptionRights(principal, name, request.getQueue());
+      topic.getQueueBuilder().getTopicBuilder().addSubscriptions(createSubscription(request));
+      guard.checkSubscriptionChange(name, request.getQueue(), ticket);
+    }
   }
 
   private QueueRecord.Builder createRecord(String name) {
@@ -141,26 +163,17 @@ final class TopicCatalog {
   private void putSubscription(
       Principal principal, String name, TopicRequest request, Ticket ticket) {
     String queueName = request.getPutSubscription().getQueue();
-    RequestChecks.requireRight(principal, Principal.Right.CONSUME, name);
-    RefusalException.throwIfPresent(Validation.checkName("queue", queueName));
-    RequestChecks.requireRight(principal, Principal.Right.ADMIN, queueName);
+    requireSubscriptionRights(principal, name, queueName);
     QueueRecord topic = requireTopic(name);
-    TopicSubscription subscription =
-        TopicSubscription.newBuilder()
-            .setQueueId(queues.requireQueue(queueName).getQueue().getQueueId())
-            .addAllHeaderEquals(normalizeFilter(request.getPutSubscription().getHeaderEqualsList()))
-            .build();
+    TopicSubscription subscription = createSubscription(request.getPutSubscription());
     List<TopicSubscription> subscriptions = listSubscriptions(topic);
     if (!subscriptions.contains(subscription)) {
       boolean isReplacement =
           subscriptions.removeIf(other -> other.getQueueId() == subscription.getQueueId());
       if (isReplacement) {
         refuseIfCreateOnly(request, "the subscription of " + Topics.describeName(queueName));
-      } else if (subscriptions.size() >= Topics.MAX_SUBSCRIPTION_COUNT) {
-        throw new RefusalException(
-            FailureCode.QUOTA_EXCEEDED,
-            "%s has reached its limit of %d subscriptions"
-                .formatted(Topics.describeName(name), Topics.MAX_SUBSCRIPTION_COUNT));
+      } else {
+        checkSubscriptionCount(name, subscriptions.size() + 1);
       }
       if (isReplacement
           || topic.getHasDeletedSubscriptions()
@@ -172,6 +185,29 @@ final class TopicCatalog {
       updateSubscriptions(topic, subscriptions);
     }
     guard.recordSubscription(name, queueName);
+  }
+
+  private static void requireSubscriptionRights(
+      Principal principal, String name, String queueName) {
+    RequestChecks.requireRight(principal, Principal.Right.CONSUME, name);
+    RefusalException.throwIfPresent(Validation.checkName("queue", queueName));
+    RequestChecks.requireRight(principal, Principal.Right.ADMIN, queueName);
+  }
+
+  private TopicSubscription createSubscription(PutTopicSubscription request) {
+    return TopicSubscription.newBuilder()
+        .setQueueId(queues.requireQueue(request.getQueue()).getQueue().getQueueId())
+        .addAllHeaderEquals(normalizeFilter(request.getHeaderEqualsList()))
+        .build();
+  }
+
+  private static void checkSubscriptionCount(String name, int subscriptionCount) {
+    if (subscriptionCount > Topics.MAX_SUBSCRIPTION_COUNT) {
+      throw new RefusalException(
+          FailureCode.QUOTA_EXCEEDED,
+          "%s has reached its limit of %d subscriptions"
+              .formatted(Topics.describeName(name), Topics.MAX_SUBSCRIPTION_COUNT));
+    }
   }
 
   private void deleteSubscription(

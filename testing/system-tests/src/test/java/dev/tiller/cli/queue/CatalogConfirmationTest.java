@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applies a file to a simulated cluster step by step. */
 class CatalogConfirmationTest {
@@ -68,9 +67,6 @@ class CatalogConfirmationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No request creates a topic with its subscriptions",
-      withExceptions = AssertionError.class)
   void newTopicAcceptsNoSendBeforeItHasItsSubscriptions() throws IOException {
     applyCatalog("{'queues': [{'name': 'billing'}]}");
 
@@ -81,6 +77,35 @@ class CatalogConfirmationTest {
         .join();
 
     assertThat(admin.getTopicAdmin().getTopic("events").join().subscriptions()).hasSize(1);
+  }
+
+  @Test
+  void topicIsNotCreatedIfOneOfItsSubscriptionsIsRefused() throws IOException {
+    applyCatalog("{'queues': [{'name': 'billing'}, {'name': 'customs'}]}");
+    CatalogPlan.Step creation =
+        planCatalog(
+                "{'topics': [{'name': 'events',"
+                    + " 'subscriptions': [{'queue': 'billing'}, {'queue': 'customs'}]}]}")
+            .get(0);
+    admin.deleteQueue("customs").join();
+
+    assertThatThrownBy(() -> creation.write().get().join()).hasMessageContaining("customs");
+    assertThatThrownBy(() -> admin.getTopicAdmin().getTopic("events").join())
+        .hasMessageContaining("QUEUE_NOT_FOUND");
+  }
+
+  @Test
+  void repeatedCreationOfATopicRestoresNoDeletedSubscription() throws IOException {
+    applyCatalog("{'queues': [{'name': 'billing'}]}");
+    CatalogPlan.Step creation =
+        planCatalog("{'topics': [{'name': 'events', 'subscriptions': [{'queue': 'billing'}]}]}")
+            .get(0);
+    creation.write().get().join();
+    admin.getTopicAdmin().deleteSubscription("events", "billing").join();
+
+    creation.write().get().join();
+
+    assertThat(admin.getTopicAdmin().getTopic("events").join().subscriptions()).isEmpty();
   }
 
   private void applyCatalog(String catalog) throws IOException {
