@@ -32,6 +32,10 @@ class ForkTest(unittest.TestCase):
             child.join(TIMEOUT_S)
             self.assertEqual(child.exitcode, 0)
 
+    def is_own_connection(self, connection: HTTPConnection) -> bool:
+        """The closed client of an earlier test may still be closing its session."""
+        return connection.port == self.broker.server_port
+
     def check_fork_during_read(self, method_name: str) -> None:
         """Forks after a method of the connection, so that both processes continue one call.
 
@@ -42,8 +46,10 @@ class ForkTest(unittest.TestCase):
         parent_id = os.getpid()
         child_statuses: list[int] = []
 
-        def call_and_fork(*arguments: object) -> None:
-            method(*arguments)
+        def call_and_fork(connection: HTTPConnection, *arguments: object) -> None:
+            method(connection, *arguments)
+            if not self.is_own_connection(connection):
+                return
             if os.getpid() == parent_id and not child_statuses and (child_id := os.fork()):
                 child_statuses.append(os.waitpid(child_id, 0)[1])
 
@@ -73,6 +79,8 @@ class ForkTest(unittest.TestCase):
 
         def send_and_fork(connection: HTTPConnection, request: bytes) -> None:
             send(connection, request)
+            if not self.is_own_connection(connection):
+                return
             _process._active_sockets.clear()  # As in a fork from C, the hook then does nothing.
             if child_id := os.fork():
                 child_statuses.append(os.waitpid(child_id, 0)[1])
@@ -101,6 +109,8 @@ class ForkTest(unittest.TestCase):
 
         def connect_and_fork(connection: HTTPConnection) -> None:
             connect(connection)
+            if not self.is_own_connection(connection):
+                return
             wait_until(lambda: len(futures) > 0)
             if os.getpid() == parent_id and not child_statuses and (child_id := os.fork()):
                 child_statuses.append(os.waitpid(child_id, 0)[1])
@@ -109,6 +119,8 @@ class ForkTest(unittest.TestCase):
             future = start_send()
             future.add_done_callback(exit_child)
             futures.append(future)
+            # A wait on the future takes its lock, which the child must not inherit as held.
+            wait_until(lambda: child_statuses)
             future.result(TIMEOUT_S)
 
         self.assertEqual(child_statuses, [0])

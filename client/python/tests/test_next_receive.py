@@ -2,6 +2,7 @@
 
 import threading
 import unittest
+from unittest import mock
 
 import tiller
 from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, create_problem, wait_until
@@ -31,6 +32,7 @@ class NextReceiveTest(unittest.TestCase):
     def list_released_paths(self) -> list[str]:
         return [request.path for request in self.broker.requests if request.action == "release"]
 
+    @mock.patch("tiller._next_receive.DELAYED_REPLY_S", TIMEOUT_S)
     def test_backlog_needs_one_request_per_message(self) -> None:
         keys = ["third", "second"]
         self.broker.routes["commits"] = lambda request: (
@@ -96,6 +98,7 @@ class NextReceiveTest(unittest.TestCase):
         self.assertEqual(self.committed_keys, ["other", "first"])
         self.assertEqual(self.list_released_paths(), ["/v1/leases/late/release"])
 
+    @mock.patch("tiller._next_receive.DELAYED_REPLY_S", TIMEOUT_S)
     def test_delivery_that_arrives_during_a_close_is_released(self) -> None:
         started = threading.Event()
 

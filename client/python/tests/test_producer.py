@@ -31,6 +31,11 @@ class ProducerTest(unittest.TestCase):
         self.broker.routes[action] = answer_request
         return released
 
+    def stop_batching_clock(self) -> None:
+        """A stall then neither divides a batch nor expires it before its first request."""
+        now = time.monotonic()
+        self.enterContext(mock.patch("tiller._producer.time", monotonic=lambda: now))
+
     def test_open_and_queue_change_carry_the_last_ticket(self) -> None:
         def answer_request(request: Request) -> JsonObject:
             ticket = request.path.partition("?ticket=")[2]
@@ -78,6 +83,7 @@ class ProducerTest(unittest.TestCase):
         self.assertRegex(str(error), "^SESSION_EXPIRED")
 
     def test_open_and_send_share_the_send_timeout(self) -> None:
+        self.stop_batching_clock()
         self.broker.routes["send"] = lambda _: create_problem("OVERLOADED")
         released = self.block_action("producers")
         with tiller.Client(self.broker.url, send_timeout=1) as client:
@@ -89,6 +95,7 @@ class ProducerTest(unittest.TestCase):
         self.assertEqual(len(self.broker.list_bodies("send")), 1)
 
     def test_refused_queue_neither_reorders_nor_slows_the_topics_of_its_key(self) -> None:
+        self.stop_batching_clock()
         stored_bodies = []
 
         def answer_send(request: Request) -> JsonObject:

@@ -77,7 +77,8 @@ class WorkerTest(unittest.TestCase):
             self.client.start_worker("queue", self.handle_message, concurrency=len(keys))
             wait_until(lambda: len(self.handled_keys) == len(keys))
 
-        self.assertIn("The renewal process cannot run", logs.output[0])
+        # The closed clients of earlier tests may still log.
+        self.assertIn("The renewal process cannot run", "".join(logs.output))
 
     def test_close_in_a_coroutine_lets_handlers_use_the_loop(self) -> None:
         async def close_during_job() -> None:
@@ -170,8 +171,13 @@ class WorkerTest(unittest.TestCase):
 
     def test_worker_continues_and_recovers_its_concurrency_after_a_thread_limit(self) -> None:
         errors: list[BaseException] = []
+
+        def handle_after_error(message: tiller.Message, transaction: tiller.Transaction) -> None:
+            wait_until(lambda: errors)  # An idle first thread would make a second one needless.
+            self.handle_message(message, transaction)
+
         self.client.start_worker(
-            "queue", self.handle_message, concurrency=8, on_error=lambda e, _: errors.append(e)
+            "queue", handle_after_error, concurrency=8, on_error=lambda e, _: errors.append(e)
         )
         start_thread = threading.Thread.start
 

@@ -4,6 +4,8 @@ import { deepEqual, equal } from "node:assert/strict";
 import { test } from "node:test";
 import { createProblem, startMocks, waitUntil } from "./mock-broker.js";
 
+const REPLY_TIMEOUT_MS = 1000;
+
 function createReply(key) {
   const delivery = { key, lease: key, lease_ms: 60_000, headers: {}, message_id: "1", attempt: 1 };
   return { results: [{ duplicate: false }], deliveries: [delivery] };
@@ -19,6 +21,11 @@ async function startWorker(context, answerCommits, keys = ["first"]) {
 }
 
 test("a backlog needs one request per message", async (context) => {
+  // A stall of the machine must not count as a slow reply.
+  const startTimer = setTimeout;
+  context.mock.method(globalThis, "setTimeout", (callback, delayMs, ...values) =>
+    startTimer(callback, delayMs === REPLY_TIMEOUT_MS ? 30_000 : delayMs, ...values),
+  );
   const replies = [createReply("second"), createReply("third")];
   const { broker, committedKeys } = await startWorker(context, () => replies.shift());
 

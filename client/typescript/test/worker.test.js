@@ -306,20 +306,21 @@ test("commits and renewals leave between synchronous handlers", async (context) 
   const { client, broker } = await startMocks(context);
   const keys = Array.from({ length: 24 }, (_, index) => `key-${index}`);
   broker.deliverKeys(keys, { lease_ms: 1500 });
-  const lastKey = keys.at(-1);
+  let callCount = 0;
   let countsAtLastCall;
   const handler = (message) => {
-    if (message.key === lastKey) {
+    // After a stall, the handlers start in the order in which their leases are confirmed.
+    if (++callCount === keys.length) {
       countsAtLastCall = {
         commits: broker.listRequests("commits").length,
-        renewals: broker.listRequests("renewals", keys.at(-2)).length,
+        renewals: broker.listRequests("renewals", `"${message.key}"`).length,
       };
     }
     Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
   };
   client.startWorker("queue", handler, { concurrency: keys.length });
 
-  await waitUntil(() => broker.listRequests("commits", lastKey)[0]);
+  await waitUntil(() => countsAtLastCall);
   ok(countsAtLastCall.commits > 0, inspect(countsAtLastCall));
   ok(countsAtLastCall.renewals > 0, inspect(countsAtLastCall));
 });
