@@ -19,6 +19,6 @@ The table is in memory and bounded. A restart or an eviction can only turn a ref
 
 **Cost.** If a load balancer spreads the attempts of one call over brokers, a full queue or a rate limit ends that call with `InternalFailure`.
 So does a limit after an attempt that the gateway refused before the send started, such as for lack of memory. A successful send does no additional work.
-A proxy's second copy of a refused attempt can still be stored.
+A proxy's second copy of a refused attempt can still be stored [by another broker](copy-of-a-refused-sqs-request.md).
 
 **Test.** `OutcomeTest.limitRefusesARetryOnlyIfEveryEarlierAttemptWasRefused`. It replaces an assertion that expected `OverLimit` for a second attempt whose first no broker had seen.

@@ -3,19 +3,27 @@ package dev.tiller.client;
 import static dev.tiller.protocol.packed.RequestType.SEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.internal.assembly.DefaultClient;
+import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.spi.IdempotentMessage;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.IdempotentResult;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.shard.Call;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IdempotentSendTest {
   private static final IdempotentResult STORED =
@@ -64,6 +72,44 @@ class IdempotentSendTest {
 
     assertThat(cluster.takeCalls(SEND)).isEmpty();
     assertThat(cluster.getErrorCode(send)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  /** The gateway was paused after its lookup, and the queue was deleted and created meanwhile. */
+  @ParameterizedTest
+  @CsvSource({
+    "SQS_BATCH_INVOCATION, 1000, 0",
+    "SQS_DEDUPLICATION, 1000, 0",
+    "SQS_DEDUPLICATION, 0, 1",
+    "APPLICATION, 1000, 1"
+  })
+  void sqsSendDoesNotFollowAQueueWhosePredecessorWasDeletedAfterItsDate(
+      IdempotentMessage.Namespace namespace, long deletionDelayMs, int expectedSendCount) {
+    ((DefaultClient) cluster.client).disableQueueCache();
+    long dateMs = cluster.loop.getWallClockMs() + 1000;
+    IdempotentMessage message =
+        new IdempotentMessage(
+            Message.of("a", "key", new byte[1]),
+            "invocation",
+            Instant.ofEpochMilli(dateMs),
+            namespace,
+            Duration.ofMinutes(5),
+            0,
+            0);
+    CompletableFuture<?> send = ClientGroup.sendIdempotent(cluster.client, List.of(message));
+    Call firstAttempt = cluster.takeCall(SEND);
+    cluster.manualLookups = true;
+
+    cluster.refuseCall(firstAttempt, FailureCode.QUEUE_NOT_FOUND);
+    Response.Builder lookup = Response.newBuilder();
+    lookup
+        .getQueueBuilder()
+        .setQueueId(ScriptedCluster.QUEUE_B)
+        .setMinSendDateMs(dateMs + deletionDelayMs);
+    cluster.answerCall(cluster.takeCall(Request.BodyCase.LOOKUP_QUEUE), lookup);
+
+    assertThat(cluster.takeCalls(SEND)).hasSize(expectedSendCount);
+    assertThat(cluster.getErrorCode(send))
+        .isEqualTo(expectedSendCount == 0 ? ErrorCode.CONFLICT : null);
   }
 
   @Test

@@ -14,6 +14,11 @@ final class RefusedSends {
   /** All attempts up to the value were refused. Ordered by the time of the last refusal. */
   private final Map<String, Integer> attemptCountsByCall = new LinkedHashMap<>();
 
+  /** Returns whether that attempt is recorded, so that a proxy's copy of it must have no effect. */
+  synchronized boolean isRefused(String callKey, int attemptNumber) {
+    return attemptNumber <= attemptCountsByCall.getOrDefault(callKey, 0);
+  }
+
   /**
    * Records an attempt that has ended without an effect.
    *

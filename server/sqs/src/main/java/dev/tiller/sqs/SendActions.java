@@ -94,10 +94,8 @@ final class SendActions {
     }
     return lookup
         .thenAccept(
-            descriptor -> {
-              SqsRequest.checkDate(date.toEpochMilli(), descriptor.getMinSendDateMs(), queue);
-              senders.forEach(sender -> sender.accept(descriptor.getSettings().getSqs()));
-            })
+            descriptor ->
+                senders.forEach(sender -> sender.accept(descriptor.getSettings().getSqs())))
         .exceptionally(
             failure -> {
               throw request.getCallOutcome(failure);
@@ -106,6 +104,14 @@ final class SendActions {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback passes each outcome on.
   private void sendGroup(List<PendingEntry> group, String invocationKey, SqsSettings settings) {
+    if (request.hasAttemptNumber()
+        && refusedSends.isRefused(invocationKey + queue, request.getAttemptNumber())) {
+      SqsException refusal =
+          SqsError.SERVICE_UNAVAILABLE.createException(
+              "the request is a copy of an attempt that was refused");
+      group.forEach(pending -> pending.result().completeExceptionally(refusal));
+      return;
+    }
     List<PendingEntry> accepted = new ArrayList<>();
     List<IdempotentMessage> messages = new ArrayList<>();
     for (int index = 0; index < group.size(); index++) {

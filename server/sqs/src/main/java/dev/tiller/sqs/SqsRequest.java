@@ -50,6 +50,12 @@ record SqsRequest(ApiRequest http, Parameters parameters) {
     return parseAttemptNumber(http.findHeader(ATTEMPT_HEADER));
   }
 
+  /** Returns whether the caller numbers its attempts, so that equal numbers mean copies. */
+  boolean hasAttemptNumber() {
+    String header = http.findHeader(ATTEMPT_HEADER);
+    return header != null && ATTEMPT_NUMBER.matcher(header).find();
+  }
+
   /** Converts a failure that an earlier attempt of this call may have escaped. */
   SqsException getCallOutcome(Throwable failure) {
     SqsException exception = SqsException.fromFailure(failure);

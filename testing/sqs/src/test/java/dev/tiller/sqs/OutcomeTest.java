@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.BatchResultErrorEntry;
 import software.amazon.awssdk.services.sqs.model.SendMessageBatchRequestEntry;
@@ -90,8 +91,54 @@ class OutcomeTest {
         .isEqualTo("InternalFailure");
   }
 
+  @Test
+  void copyOfARefusedAttemptIsNotStoredButTheNextAttemptIs() {
+    TestQueue queue = refuseFirstAttempt();
+
+    assertThat(sendAttempt(queue, "refused", 1).status()).isEqualTo(503);
+
+    assertThat(sendAttempt(queue, "refused", 2).status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the gateway that has refused an attempt remembers it",
+      withExceptions = AssertionError.class)
+  void copyOfARefusedAttemptIsNotStoredByAnotherBroker() {
+    TestQueue queue = refuseFirstAttempt();
+
+    Reply copy =
+        sendAttemptAt(
+            TestBrokers.getSharedCluster().getBroker(1).getHttpUrl(), queue, "refused", 1);
+
+    assertThat(copy.status()).isNotEqualTo(200);
+  }
+
+  /** Returns a queue that has room again. */
+  private TestQueue refuseFirstAttempt() {
+    TestQueue queue = TestQueue.createFifo(sqs);
+    queue.sendMessage("x".repeat(10_000), "group", "stored");
+    exhaustQuota(queue);
+    if (!sendAttempt(queue, "refused", 1).getErrorType().equals("OverLimit")) {
+      throw new IllegalStateException("the quota has admitted the first attempt");
+    }
+    try (TillerClient client = TestBrokers.getSharedCluster().createClientBuilder().build()) {
+      client.getAdminClient().getQuotaAdmin().deleteQuota(queue.name()).join();
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> sendBatch(queue, UUID.randomUUID().toString()).failed().isEmpty());
+    return queue;
+  }
+
   private static Reply sendAttempt(TestQueue queue, String invocationId, int attempt) {
-    return callAction(
+    return sendAttemptAt(TestBrokers.getSharedEndpoint(), queue, invocationId, attempt);
+  }
+
+  private static Reply sendAttemptAt(
+      String endpoint, TestQueue queue, String invocationId, int attempt) {
+    return RawCaller.callActionAt(
+        endpoint + "/",
         "SendMessage",
         "{'QueueUrl': '%s', 'MessageBody': 'a', 'MessageGroupId': 'group', 'MessageDeduplicationId': '%s'}"
             .formatted(queue.url(), invocationId),

@@ -13,13 +13,16 @@ import dev.tiller.client.internal.lease.GrantedMessage;
 import dev.tiller.client.internal.lowlevel.DestinationAdmission;
 import dev.tiller.client.proxy.spi.MessageRefusalException;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RequestDate;
 import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Idempotency;
 import dev.tiller.protocol.wire.IdempotentResult;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,6 +78,11 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
       operation.fail(failure);
       return;
     }
+    Failure lateSend = checkSqsDate(lookup.getDescriptor());
+    if (lateSend != null) {
+      operation.fail(Errors.toException(lateSend));
+      return;
+    }
     List<MessageView> routed = new ArrayList<>(messages.size());
     for (MessageView message : messages) {
       routed.add(
@@ -83,6 +91,21 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
     messages = routed;
     admission.admitOperation(
         operation, getRouteKey(), routed, () -> operation.runUnlessFinished(this::startAttempts));
+  }
+
+  /** Refuses an SQS send that an earlier queue of the name may have stored. */
+  private @Nullable Failure checkSqsDate(QueueDescriptor descriptor) {
+    if (descriptor.getMinSendDateMs() == 0) {
+      return null;
+    }
+    Idempotency idempotency = messages.get(0).options().getIdempotency();
+    return idempotency.getNamespace() == Idempotency.Namespace.APPLICATION
+        ? null
+        : RequestDate.checkNotBefore(
+            idempotency.getCreatedAtMs(),
+            descriptor.getMinSendDateMs(),
+            context.getLoop().getWallClockMs(),
+            queue);
   }
 
   private long getRouteKey() {
