@@ -29,26 +29,41 @@ final class ListenerProxies {
         method.getReturnType() == void.class
             && !AnnotatedElementUtils.hasAnnotation(method, Async.class)
             && !AnnotatedElementUtils.hasAnnotation(targetClass, Async.class));
-    boolean hasTransaction = List.of(method.getParameterTypes()).contains(Transaction.class);
-    boolean isCovered = true;
-    Object target = bean;
-    while (target instanceof Advised proxy) {
+    for (Object target = bean;
+        target instanceof Advised proxy;
+        target = AopProxyUtils.getSingletonTarget(proxy)) {
       for (Advisor advisor : proxy.getAdvisors()) {
         checkSynchronous(!isAsynchronous(advisor, method, targetClass));
       }
+    }
+    if (hasTransaction(method)
+        && !addRollbacks(bean, method)
+        && hasRetryAnnotation(method, targetClass)) {
+      throw new IllegalArgumentException(
+          "a retry through a frozen, opaque or scoped proxy would commit the outputs of failed calls");
+    }
+  }
+
+  /**
+   * Adds a {@link RollbackInterceptor} to each proxy of {@code bean}. Returns whether all have it.
+   */
+  static boolean addRollbacks(Object bean, Method method) {
+    boolean isCovered = true;
+    Object target = bean;
+    while (target instanceof Advised proxy) {
       if (proxy.isFrozen()) {
         isCovered = false;
-      } else if (hasTransaction) {
+      } else {
         new RollbackInterceptor(method).addToProxy(proxy);
       }
       target = AopProxyUtils.getSingletonTarget(proxy);
     }
     // A scoped proxy has no singleton target, and an opaque one hides its advisors.
-    isCovered &= target != null && !AopUtils.isAopProxy(target);
-    if (hasTransaction && !isCovered && hasRetryAnnotation(method, targetClass)) {
-      throw new IllegalArgumentException(
-          "a retry through a frozen, opaque or scoped proxy would commit the outputs of failed calls");
-    }
+    return isCovered && target != null && !AopUtils.isAopProxy(target);
+  }
+
+  static boolean hasTransaction(Method method) {
+    return List.of(method.getParameterTypes()).contains(Transaction.class);
   }
 
   private static void checkSynchronous(boolean isSynchronous) {
@@ -65,7 +80,7 @@ final class ListenerProxies {
                 && conditional.getPointcut().getMethodMatcher().matches(method, targetClass)));
   }
 
-  private static boolean hasRetryAnnotation(Method method, Class<?> targetClass) {
+  static boolean hasRetryAnnotation(Method method, Class<?> targetClass) {
     return List.of(method, targetClass).stream()
         .flatMap(
             element ->

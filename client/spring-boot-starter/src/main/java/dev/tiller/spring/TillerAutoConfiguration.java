@@ -58,6 +58,11 @@ public class TillerAutoConfiguration {
   }
 
   @Bean
+  static RetryRollbackPostProcessor tillerRetryRollbackPostProcessor() {
+    return new RetryRollbackPostProcessor();
+  }
+
+  @Bean
   TillerListeners tillerListeners(
       ConfigurableListableBeanFactory beans, TillerClient client, TillerProperties properties) {
     return new TillerListeners(beans, client, properties.closeTimeout());

@@ -176,6 +176,51 @@ class TillerListenerTest {
     }
   }
 
+  /** The listener has no proxy, and passes its transaction to a bean that has one. */
+  static class CallsRetriedService {
+    static class Billing {
+      private int callCount;
+
+      @Retryable
+      public void sendInvoice(String queue, Transaction transaction) {
+        transaction.send(queue + "-billing", "k", new byte[] {(byte) ++callCount});
+        if (callCount < 3) {
+          transaction.setState(new byte[1]);
+          throw new IllegalStateException("the method fails");
+        }
+      }
+    }
+
+    record Listener(Billing billing) {
+      @TillerListener("${queue}")
+      void bookTruck(ReceivedMessage message, Transaction transaction) {
+        billing.sendInvoice(message.queue(), transaction);
+      }
+    }
+
+    @Bean
+    Billing createBilling() {
+      ProxyFactory factory = new ProxyFactory(new Billing());
+      factory.addAdvice(
+          (MethodInterceptor)
+              invocation -> {
+                while (true) {
+                  try {
+                    return ((ProxyMethodInvocation) invocation).invocableClone().proceed();
+                  } catch (IllegalStateException failure) {
+                    // The loop repeats the call.
+                  }
+                }
+              });
+      return (Billing) factory.getProxy();
+    }
+
+    @Bean
+    Listener createListener(Billing billing) {
+      return new Listener(billing);
+    }
+  }
+
   /** The method fails in the first call, and the advice around it in the second. */
   static class RetriedListener {
     static class Target {
@@ -286,9 +331,10 @@ class TillerListenerTest {
     }
   }
 
-  @Test
-  void callsThatAdviceRetriesCommitNothing() {
-    try (ConfigurableApplicationContext context = startApplication(RetriedListener.class)) {
+  @ParameterizedTest
+  @ValueSource(classes = {RetriedListener.class, CallsRetriedService.class})
+  void callsThatAdviceRetriesCommitNothing(Class<?> listener) {
+    try (ConfigurableApplicationContext context = startApplication(listener)) {
       sendMessage(context);
 
       await().atMost(TIMEOUT).until(() -> getStats().committedTotal() >= 1);
