@@ -65,6 +65,16 @@ class ForkTest(unittest.TestCase):
         self.assertEqual(state, b"value")
         self.assertEqual(len(self.broker.list_bodies("state")), 1)
 
+    def test_child_with_the_process_id_of_an_ancestor_gets_its_own_value(self) -> None:
+        local = _process.ProcessLocal(1, lambda value: value + 1)
+
+        with mock.patch.object(os, "getpid", return_value=os.getpid()):
+            child_id = os.fork()
+            if child_id == 0:
+                os._exit(local.get_value())
+
+        self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]), 2)
+
     def test_call_that_continues_in_a_child_does_not_send_the_parents_request(self) -> None:
         self.check_fork_during_read("connect")
 

@@ -1,6 +1,5 @@
 """Producers: the buffering and batching of sends."""
 
-import os
 import threading
 import time
 from collections import deque
@@ -19,7 +18,7 @@ from ._errors import (
 )
 from ._limits import check_limits
 from ._messages import Destination, Topic, encode_message
-from ._process import ProcessLocal
+from ._process import ProcessLocal, get_process_key
 from ._session import AnonymousSession, Session
 from ._threads import logger, start_thread
 from ._tracing import TraceContext, add_trace_context
@@ -74,7 +73,7 @@ class Producer(Closeable):
         self._refusal: TillerError | None = None
         self._max_batch_bytes = MIN_BATCH_BYTES
         self._has_ended = False
-        self._process_id = os.getpid()
+        self._process_key = get_process_key()
         self._aborted = threading.Event()
         self._delegate = ProcessLocal(self, self._reopen_in_child)
         self._thread = start_thread("producer", self._send_batches)
@@ -208,7 +207,7 @@ class Producer(Closeable):
             messages = [send.encoded for send in batch]
             self._session.store_messages(batch[0].queue, messages, deadline, self._aborted)
         except TillerError as error:
-            if self._process_id != os.getpid():
+            if self._process_key != get_process_key():
                 # Under gevent this loop continues in a child, while the parent stores the sends.
                 unknown = TillerError("OUTCOME_UNKNOWN", "the send belongs to the parent process")
                 self._fail_pending_sends(unknown, unknown)

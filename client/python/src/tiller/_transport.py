@@ -2,7 +2,6 @@
 
 import copy
 import json
-import os
 import random
 import select
 import ssl
@@ -28,7 +27,7 @@ from ._errors import (
 )
 from ._http import Response, encode_request, read_response
 from ._messages import JsonObject
-from ._process import disconnect_at_fork
+from ._process import disconnect_at_fork, get_process_key
 from ._threads import start_thread
 
 CLUSTER_HEADER = "Tiller-Cluster-Id"
@@ -148,7 +147,7 @@ class Transport:
         self._failback_delay = MIN_FAILBACK_DELAY_S
         self._failback_time = 0.0
         self._ssl_context = ssl_context
-        self._process_id = os.getpid()
+        self._process_key = get_process_key()
         self._closed = False
         self._headers = {
             "Content-Type": "application/json",
@@ -189,12 +188,12 @@ class Transport:
         return transport
 
     def is_inherited(self) -> bool:
-        return self._process_id != os.getpid()
+        return self._process_key != get_process_key()
 
     def reopen_in_child(self) -> "Transport":
         """Returns a transport to the same cluster, and closes the inherited idle descriptors."""
         transport = copy.copy(self)
-        transport._process_id = os.getpid()
+        transport._process_key = get_process_key()
         transport._pools = [pool.create_empty_copy() for pool in self._pools]
         random.shuffle(transport._pools)
         transport._pool_index = 0
