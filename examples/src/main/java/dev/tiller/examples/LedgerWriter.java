@@ -15,6 +15,9 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
 
@@ -65,27 +68,27 @@ public final class LedgerWriter {
   private static void handlePayment(
       String jdbcUrl, ReceivedMessage payment, Transaction transaction) throws SQLException {
     byte[] state = transaction.getState();
-    String[] idAndBalance = (state == null ? " 0" : new String(state, UTF_8)).split(" ", 2);
-    OptionalLong balance = applyPayment(jdbcUrl, payment, idAndBalance[0]);
-    if (balance.isPresent()) {
-      transaction.setState((payment.messageId() + " " + balance.getAsLong()).getBytes(UTF_8));
+    String[] idsAndBalance = (state == null ? " 0" : new String(state, UTF_8)).split(" ", 2);
+    Optional<String> nextState = applyPayment(jdbcUrl, payment, idsAndBalance[0]);
+    if (nextState.isPresent()) {
+      transaction.setState(nextState.get().getBytes(UTF_8));
     } else {
       transaction.park(
           "the database has lost payment %s, after which the balance was %s"
-              .formatted(idAndBalance[0], idAndBalance[1]));
+              .formatted(idsAndBalance[0].replace(",", " or "), idsAndBalance[1]));
     }
   }
 
   /**
-   * Returns the new balance, or nothing if the database lacks the payment {@code previousId}, which
-   * is empty at first. It repeats the transaction after a lock timeout, so that a long lock uses up
-   * no attempts.
+   * Returns the key's next state, or nothing if the database lacks a payment of {@code
+   * previousIds}, which are separated by commas and empty at first. It repeats the transaction
+   * after a lock timeout, so that a long lock uses up no attempts.
    */
-  static OptionalLong applyPayment(String jdbcUrl, ReceivedMessage payment, String previousId)
+  static Optional<String> applyPayment(String jdbcUrl, ReceivedMessage payment, String previousIds)
       throws SQLException {
     while (true) {
       try {
-        return applyPaymentOnce(jdbcUrl, payment, previousId);
+        return applyPaymentOnce(jdbcUrl, payment, previousIds);
       } catch (SQLException failure) {
         if (!LOCK_TIMEOUT_SQL_STATE.equals(failure.getSQLState())) {
           throw failure;
@@ -95,8 +98,8 @@ public final class LedgerWriter {
   }
 
   /** A real service takes the connection from a pool. Closing it rolls back an open transaction. */
-  private static OptionalLong applyPaymentOnce(
-      String jdbcUrl, ReceivedMessage payment, String previousId) throws SQLException {
+  private static Optional<String> applyPaymentOnce(
+      String jdbcUrl, ReceivedMessage payment, String previousIds) throws SQLException {
     String account = requireNonNull(payment.key(), "a payment needs a key");
     long amount = Long.parseLong(new String(payment.body(), UTF_8));
     try (Connection database = connectDatabase(jdbcUrl)) {
@@ -114,15 +117,22 @@ public final class LedgerWriter {
       if (executeUpdate(database, ADVANCE_FENCING_TOKEN, account, payment.fencingToken()) == 0) {
         throw new IllegalStateException("fencing token " + payment.fencingToken() + " is stale");
       }
-      if (!previousId.isEmpty() && readBalance(database, account, previousId).isEmpty()) {
-        return OptionalLong.empty();
+      List<String> lastIds =
+          new ArrayList<>(previousIds.isEmpty() ? List.of() : List.of(previousIds.split(",")));
+      for (String messageId : lastIds) {
+        if (readBalance(database, account, messageId).isEmpty()) {
+          return Optional.empty();
+        }
       }
+      // A payment that was applied before may be an old one, so it cannot stand for the others.
       if (executeUpdate(database, RECORD_MESSAGE, account, payment.messageId()) == 1) {
         executeUpdate(database, ADD_AMOUNT, amount, account);
+        lastIds.clear();
       }
-      OptionalLong balance = readBalance(database, account, payment.messageId());
+      lastIds.add(payment.messageId());
+      long balance = readBalance(database, account, payment.messageId()).orElseThrow();
       database.commit();
-      return balance;
+      return Optional.of(String.join(",", lastIds) + " " + balance);
     }
   }
 

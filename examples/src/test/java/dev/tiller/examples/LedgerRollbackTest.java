@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Producer;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
@@ -50,6 +54,48 @@ class LedgerRollbackTest {
             "INSERT INTO accounts VALUES ('account', 70, 0); INSERT INTO applied_messages TABLE lost");
         messages.retryHead(key.headReference()).join();
         postgres.awaitNumber("SELECT balance FROM accounts", 75);
+      }
+    }
+  }
+
+  @Test
+  void rollbackIsNoticedAfterTheRedriveOfAPaymentThatPrecedesIt(EmbeddedBroker broker)
+      throws IOException, SQLException {
+    AdminClient admin = broker.getClient().getAdminClient();
+    admin.createQueue("dead", QueueOptions.DEFAULT).join();
+    admin
+        .createQueue(QUEUE, QueueOptions.DEFAULT.withMaxAttempts(1).withDeadLetterQueue("dead"))
+        .join();
+    MessageAdmin messages = admin.getMessageAdmin();
+    LowLevelClient operations = broker.getClient().getLowLevelClient();
+    try (PostgresServer postgres = new PostgresServer();
+        Producer producer = broker.getClient().openProducer()) {
+      postgres.executeSql(Files.readString(Path.of("sql/ledger.sql")));
+      producer.send(QUEUE, "account", "70".getBytes(UTF_8)).join();
+      Delivery first =
+          operations
+              .receive(QUEUE, ReceiveOptions.DEFAULT.withWaitTime(Duration.ofMinutes(1)))
+              .join()
+              .get(0);
+      LedgerWriter.applyPayment(postgres.getJdbcUrl(), first, "");
+      operations.nack(first.lease(), null, "the reply to the database's commit was lost").join();
+      postgres.executeSql("CREATE TABLE saved AS TABLE applied_messages");
+      try (ChildProcess writer = postgres.startExample(LedgerWriter.class, broker)) {
+        producer.send(QUEUE, "account", "5".getBytes(UTF_8)).join();
+        awaitStats(messages, stats -> stats.committedTotal() == 1);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> messages.getQueueStats("dead").join().ready() == 1);
+        messages.redriveMessages("dead", null, 1, count -> {}).join();
+        awaitStats(messages, stats -> stats.committedTotal() == 2);
+        postgres.executeSql(
+            "DELETE FROM applied_messages WHERE message_id NOT IN (SELECT message_id FROM saved);"
+                + " UPDATE accounts SET balance = 70");
+
+        producer.send(QUEUE, "account", "1".getBytes(UTF_8)).join();
+
+        awaitStats(messages, stats -> stats.parkedKeys() + stats.committedTotal() == 3);
+        assertThat(postgres.queryNumber("SELECT balance FROM accounts")).isEqualTo(70);
       }
     }
   }
