@@ -159,6 +159,23 @@ class SqsCatalogTest {
         .returns("first", MoveTask::getCursor);
   }
 
+  /** Only the runner that may be in a step can report that no more messages move. */
+  @Test
+  void repeatedStartDoesNotTakeOverACancelledTask() {
+    cluster.createQueue("q");
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 1)));
+    cluster.executeRequest(createTaskChange(Action.CANCEL, createTask(1, 0)));
+
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 2)));
+    cluster.executeRequest(
+        createTaskChange(Action.REPORT, createTask(1, 2).setStatus(Status.CANCELLED)));
+
+    assertThat(getQueue().getMoveTasks(0).getStatus()).isEqualTo(Status.CANCELLING);
+    cluster.executeRequest(
+        createTaskChange(Action.REPORT, createTask(1, 1).setStatus(Status.CANCELLED)));
+    assertThat(getQueue().getMoveTasks(0).getStatus()).isEqualTo(Status.CANCELLED);
+  }
+
   @Test
   void moveTaskDoesNotNameAQueueOnWhichTheReaderHasNoRight() {
     cluster.createQueue("q");

@@ -88,8 +88,11 @@ final class MoveTasks {
     MoveTask given = request.getTask();
     return switch (request.getAction()) {
       // The gateway of an earlier attempt may never have learned that the task exists.
+      // Only the present runner can end a cancellation, since it may be in a step.
       case START ->
-          task.toBuilder().setRunnerId(given.getRunnerId()).setReportedAtMs(nowMs).build();
+          task.getStatus() == Status.CANCELLING
+              ? task
+              : task.toBuilder().setRunnerId(given.getRunnerId()).setReportedAtMs(nowMs).build();
       case REPORT ->
           given.getRunnerId() == task.getRunnerId() && given.getMovedCount() >= task.getMovedCount()
               ? applyReport(task, given, nowMs)
