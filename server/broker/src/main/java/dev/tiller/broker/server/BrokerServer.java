@@ -6,7 +6,6 @@ import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.controller.agent.AvailabilityProbes;
 import dev.tiller.controller.agent.ControlAgent;
-import dev.tiller.controller.backup.BackupEnvironment;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.storage.directory.DataDirectory;
 import dev.tiller.transport.Addresses;
@@ -80,7 +79,7 @@ public final class BrokerServer implements AutoCloseable {
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),
             pools.createPool("disk-monitor", 1),
-            pools.createPool("backup", BackupEnvironment.CONCURRENT_TASK_COUNT + 1),
+            pools.createCachedPool("backup"),
             pools.createPool("planner", 1),
             new DiskStorage(directory, settings, pools, registry, this::onFatalError),
             backupLocations,

@@ -3,8 +3,10 @@ package dev.tiller.broker.server;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +15,7 @@ import java.util.function.Consumer;
 /** A broker's executors for blocking work. Their callers bound the number of queued tasks. */
 final class ThreadPools {
   private static final int SHUTDOWN_TIMEOUT_S = 60;
+  private static final int IDLE_TIMEOUT_S = 60;
 
   private final Consumer<Throwable> errorHandler;
   private final List<ThreadPoolExecutor> pools = new ArrayList<>();
@@ -22,6 +25,19 @@ final class ThreadPools {
   }
 
   Executor createPool(String name, int threadCount) {
+    return addPool(name, threadCount, threadCount, new LinkedBlockingQueue<>());
+  }
+
+  /**
+   * Creates a pool in which no task waits for another. Its callers bound the number of their tasks,
+   * but may abandon one that never returns, such as a write to a hung network file system.
+   */
+  Executor createCachedPool(String name) {
+    return addPool(name, 0, Integer.MAX_VALUE, new SynchronousQueue<>());
+  }
+
+  private Executor addPool(
+      String name, int minThreadCount, int maxThreadCount, BlockingQueue<Runnable> tasks) {
     ThreadFactory namedThreads = new DefaultThreadFactory(name, true);
     ThreadFactory threads =
         task -> {
@@ -31,11 +47,11 @@ final class ThreadPools {
         };
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
+            minThreadCount,
+            maxThreadCount,
+            IDLE_TIMEOUT_S,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            tasks,
             threads,
             new ThreadPoolExecutor.DiscardPolicy());
     pools.add(pool);

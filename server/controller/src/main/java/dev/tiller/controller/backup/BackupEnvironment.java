@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 /**
  * The parts of a broker that only backups and restores use.
  *
- * @param executor runs blocking tasks, several at a time
+ * @param executor runs blocking tasks, none of which waits for another
  */
 public record BackupEnvironment(
     Executor executor,
@@ -23,7 +23,7 @@ public record BackupEnvironment(
     RowRewriter.Factory rewriters) {
   /**
    * The shards that a broker loads at once, so that some compute while others wait for a download
-   * or a sync. The executor needs one more thread for manifests.
+   * or a sync.
    */
   public static final int CONCURRENT_TASK_COUNT = 8;
 
