@@ -27,3 +27,16 @@ The IDs of release 0.4 may be out of order already. If the highest ID has a data
 **Cost.** After a fast clock, IDs are ahead of their time until the clock has caught up. A restore of an earlier release's backup without `--backup-id` reads up to 32 more catalogs.
 
 **Tests.** `BackupOrderScenarioTest`.
+
+## More than 32 backups under a fast clock
+
+A model tester noticed that the newest backup can lie below all 33 compared IDs. If more IDs exist and the highest is over 60 s in the future, the restore now refuses to choose.
+It still loads an older backup once the clock has passed that ID, which is at least 32 backup intervals after the newest backup.
+
+| Option | Assessment |
+|---|---|
+| Compare all catalogs | Each attempt of a restore selects again, every few seconds, and a location can have thousands. |
+| Bisect by cut number | The numbers fall on both sides of the later backups. |
+| Refuse whenever there are more than 33 | Exact, but most restores of release 0.4's backups would need `--backup-id`, with correct clocks too. |
+
+**Tests.** `restoreRefusesToChooseAmongTooManyIdsOfThePreviousReleaseInTheFuture`. `restoreNoticesManyIdsOutOfOrderAfterTheirTimeHasPassed` is expected to fail.

@@ -35,7 +35,8 @@ final class VerifyBackupCommand extends LocationCommand {
 
   @Override
   protected void runCommand(BackupLocation location) throws IOException, InterruptedException {
-    BackupReader backup = BackupSelection.openBackup(location, backupId);
+    BackupReader backup =
+        BackupSelection.openBackup(location, backupId, System.currentTimeMillis());
     BackupCatalog.readCatalog(backup);
     ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
     try {

@@ -156,6 +156,7 @@ final class RestoreCoordinator {
   }
 
   private void readBackup(String backupId, Consumer<Backup> onRead) {
+    long nowMs = context.getLoop().getWallClockMs();
     BackupEnvironment backups = context.environment().backups();
     context
         .environment()
@@ -163,7 +164,7 @@ final class RestoreCoordinator {
             backups.submitTask(
                 request.getStorage(),
                 location -> {
-                  BackupReader backup = BackupSelection.openBackup(location, backupId);
+                  BackupReader backup = BackupSelection.openBackup(location, backupId, nowMs);
                   return new Backup(backup.getManifest(), BackupCatalog.readCatalog(backup));
                 }),
             backup -> {

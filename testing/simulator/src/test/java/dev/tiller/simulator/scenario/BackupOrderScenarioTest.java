@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which backup is the newest, if the clocks were set back between two. */
 class BackupOrderScenarioTest {
@@ -58,6 +60,48 @@ class BackupOrderScenarioTest {
         .hasMessageContaining(lastId + " was made after it");
     assertThat(copy.awaitResult(copy.getCluster().restoreBackup(lastId)).backupId())
         .isEqualTo(lastId);
+  }
+
+  @Test
+  void restoreRefusesToChooseAmongTooManyIdsOfThePreviousReleaseInTheFuture() {
+    Pipeline source = createClustersBeforeUpgrade().findFirst().orElseThrow();
+    createManyBackupsUnderAFastClock(source);
+
+    Pipeline copy = source.startEmptyCopy(3);
+    setClocksBack(copy);
+
+    assertThatThrownBy(() -> copy.awaitResult(copy.getCluster().restoreBackup("")))
+        .hasMessageContaining("is dated in the future");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore compares only the 33 highest IDs of release 0.4",
+      withExceptions = AssertionError.class)
+  void restoreNoticesManyIdsOutOfOrderAfterTheirTimeHasPassed() {
+    Pipeline source = createClustersBeforeUpgrade().findFirst().orElseThrow();
+    createManyBackupsUnderAFastClock(source);
+
+    Pipeline copy = source.startEmptyCopy(3);
+    copy.listBrokers()
+        .forEach(
+            broker -> broker.getProcess().shiftClocks(CLOCK_ERROR_MS, CLOCK_ERROR_DURATION_MS));
+
+    assertThatThrownBy(() -> copy.awaitResult(copy.getCluster().restoreBackup("")))
+        .hasMessageContaining("--backup-id");
+  }
+
+  /** Ends with one more backup, whose ID is the lowest. */
+  private static void createManyBackupsUnderAFastClock(Pipeline source) {
+    for (int index = 0; index < 33; index++) {
+      createBackup(source);
+    }
+    Map<String, byte[]> files = source.getCluster().getBackups().getFiles();
+    Map<String, byte[]> earlierFiles = new TreeMap<>(files);
+    files.clear();
+    setClocksBack(source);
+    createBackup(source);
+    files.putAll(earlierFiles);
   }
 
   private static String createBackup(Pipeline pipeline) {
