@@ -33,6 +33,7 @@ only new message was for a queue was stored without its key. Both are now refuse
 |---|---|---|---|---|
 | 1,860 | 1 | 426 MiB | Exact counts after 100 s | 0.2 s; 5.3 s |
 | 17,660, with the same large messages' bytes | 2 | 252 MiB | Exact counts, except that the worker of the tails had 65-72% of 786,000 messages when the runs ended after 240 s | 0.3 s; 27 s |
+| The same, on 12 shared cores and with [the budgets within the heap's bound](work-budgets-exceed-heap.md) | 2 | 233 and 264 MiB | Exact counts of all five | 0.1 s; 1.6 s, and 0.4 s; 10.9 s |
 
 No broker exited. Why that worker was slow was not measured. Alone, a restarted broker drained 3,000 backlogs as fast as before, within the noise of three alternating runs.
 

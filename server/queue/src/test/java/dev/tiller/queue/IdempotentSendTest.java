@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdempotentSendTest {
   private static final long WINDOW_MS = 10_000;
@@ -261,6 +262,39 @@ class IdempotentSendTest {
     editIdempotency(message).setCreatedAtMs(cluster.loop.getWallClockMs());
 
     assertThat(sendMessage(message).getDuplicate()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new leader cannot tell a fast clock from an outage",
+      withExceptions = AssertionError.class)
+  void fastClockOfANewLeaderThatTheSenderAdoptsDoesNotEndAnExactWindow() {
+    OutgoingMessage.Builder message = createSend("key", "a");
+    editIdempotency(message).setExactWindowMs(5000);
+    sendMessage(message);
+
+    cluster.loop.shiftWallClock(6000);
+    cluster.failOver(DISPATCH);
+    editIdempotency(message).setCreatedAtMs(cluster.loop.getWallClockMs());
+
+    assertThat(sendMessage(message).getDuplicate()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The records of that time are trimmed, so a first send looks like a repeat",
+      withExceptions = AssertionError.class)
+  void firstSendIsStoredWhenTheTrueTimeReachesThatOfClocksThatWereAhead() {
+    cluster.loop.shiftWallClock(YEAR_MS);
+    createdAtMs = cluster.loop.getWallClockMs();
+    sendMessage(createSend("key", "ahead"));
+    cluster.loop.advanceMs(2 * WINDOW_MS);
+    cluster.loop.shiftWallClock(-YEAR_MS);
+    cluster.failOver(DISPATCH);
+
+    cluster.loop.shiftWallClock(createdAtMs - cluster.loop.getWallClockMs());
+
+    assertThat(sendMessage(createSend("key", "first")).hasFailure()).isFalse();
   }
 
   @Test

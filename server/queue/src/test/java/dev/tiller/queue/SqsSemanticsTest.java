@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a shard does for the batches, delays, leases and redrive policies of the SQS API. */
 class SqsSemanticsTest {
@@ -116,6 +117,20 @@ class SqsSemanticsTest {
     assertThat(renewLease(worker, grant, createChange(32_000, 4, 2000))).isEqualTo(2000);
     cluster.failOver(DISPATCH);
     assertThat(renewLease(worker, grant, extension)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A slower clock's shortening looks like a late one",
+      withExceptions = AssertionError.class)
+  void hostWithASlowerClockShortensTheVisibilityThatAnotherHasSet() {
+    cluster.sendMessages(DISPATCH, "group", "1");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    Grant grant = worker.takeOnlyGrant();
+    long nowMs = cluster.loop.getWallClockMs();
+    worker.renew(grant, createChange(nowMs + 30_000, 1, 9000));
+
+    assertThat(renewLease(worker, grant, createChange(nowMs, 2, 1000))).isEqualTo(1000);
   }
 
   @Test
