@@ -49,16 +49,19 @@ class FlowControlTest {
   }
 
   @Test
-  void floodDelaysNeitherAnotherQueueNorCommits() {
+  void floodDelaysNoCommitAndAnotherQueueForOneTurn() {
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
     TestProducer producer = cluster.openProducer(DISPATCH);
     cluster.getShard(DISPATCH).store.setWritePressure(1);
     producer.send(1, LARGE_MESSAGE);
     RecordingCall waitingSend = producer.send(2, LARGE_MESSAGE);
 
-    assertThat(sendSmallMessage(AUDIT).getFinalResponse().hasSend()).isTrue();
+    RecordingCall quietSend = sendSmallMessage(AUDIT);
     RecordingCall commit = worker.commit(worker.takeOnlyGrant(), createOutputs(1));
     assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    // At this pressure, the shard admits one slice in 100 ms, and the flood needs 150 slices.
+    cluster.loop.advanceMs(200);
+    assertThat(quietSend.getFinalResponse().hasSend()).isTrue();
     cluster.loop.advanceMs(1000);
     assertThat(waitingSend.isEnded()).isFalse();
 
@@ -210,9 +213,32 @@ class FlowControlTest {
     assertThat(lastSend.getFinalResponse().hasSend()).isTrue();
   }
 
+  @Test
+  void congestedDiskDelaysSendsForCreditOnlyWhileLeasesAreShort() {
+    cluster.getShard(DISPATCH).store.setWriteDelayMs(32);
+    cluster.sendToKeys(DISPATCH, "early", 2, 0);
+    cluster.subscribeWorker(DISPATCH, 1);
+    cluster.loop.advanceMs(40);
+
+    RecordingCall lastSend = sendBacklog();
+    assertThat(lastSend.isEnded()).isFalse();
+
+    cluster.loop.advanceMs(550);
+    assertThat(lastSend.getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
+  void congestedDiskAdmitsSendsToAQueueWithoutWorkers() {
+    cluster.getShard(DISPATCH).store.setWriteDelayMs(32);
+    cluster.sendToKeys(DISPATCH, "early", 2, 0);
+    cluster.loop.advanceMs(40);
+
+    assertThat(sendBacklog().getFinalResponse().hasSend()).isTrue();
+  }
+
   @ParameterizedTest
-  @CsvSource({"500, 0.5, 0.9", "3000, 1.2, 2.5"})
-  void saturatedLoopStoresMoreThanItDeliversOnlyBehindAnOldTail(
+  @CsvSource({"500, 0.5, 0.9", "3000, 0.95, 1.3"})
+  void saturatedLoopStoresAsMuchAsItDeliversOnlyBehindAnOldTail(
       long tailAgeMs, double minRatio, double maxRatio) {
     createTail(tailAgeMs);
     cluster.loop.setPollDelayMs(5);
@@ -236,7 +262,7 @@ class FlowControlTest {
     createTail(3000);
     cluster.getShard(BILLING).store.setWritePressure(0.55);
 
-    assertThat(measureSendsPerCommit(1000, createOutputs(1))).isGreaterThan(1.5);
+    assertThat(measureSendsPerCommit(1000, createOutputs(1))).isGreaterThan(0.95);
   }
 
   /** Makes one commit for each element, and returns a worker without credit beside ready keys. */

@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.replication.rows.BufferMemory;
+import dev.tiller.replication.store.BackgroundRate;
 import dev.tiller.storage.wal.WriteAheadLog;
 
 /** The stages in which a broker resists writes that outpace its disk. Thread-safe. */
@@ -8,21 +9,26 @@ final class BackPressure {
   /** Flow control admits about 4 MiB/s at this pressure, and so takes minutes to reach 1. */
   private static final double OVERDUE_PRESSURE = 2.0 / 3;
 
+  final BackgroundRate backgroundRate;
+
   private final ReplicationSettings.Checkpoints limits;
   private final BufferMemory memory;
   private final WriteAheadLog wal;
   private final WalWindow walWindow;
 
-  BackPressure(ReplicationSettings.Checkpoints limits, BufferMemory memory, WriteAheadLog wal) {
-    this.limits = limits;
+  BackPressure(ReplicationSettings settings, BufferMemory memory, WriteAheadLog wal) {
+    limits = settings.checkpoints();
     this.memory = memory;
     this.wal = wal;
-    walWindow = new WalWindow(limits);
+    backgroundRate = new BackgroundRate(settings.tickMs());
+    walWindow = new WalWindow(limits, settings.tickMs());
   }
 
   /** Call it once per tick, on one thread. */
   void onTick() {
     walWindow.recordDurablePosition(wal.getDurablePosition());
+    backgroundRate.updateRate(
+        getLogDelayMs(), (double) walWindow.getBytesPerS(), getCheckpointPressure());
   }
 
   /**
@@ -31,6 +37,15 @@ final class BackPressure {
    */
   double getPressure() {
     return Math.max(wal.getPendingFraction(walWindow.getSizeBytes()), getCheckpointPressure());
+  }
+
+  /**
+   * Returns the time in which the disk flushes the WAL's unflushed bytes at its recent rate. That
+   * counts as at least {@code wal.max-pending-bytes} per second, so a disk with long syncs and
+   * little traffic has no delay.
+   */
+  double getLogDelayMs() {
+    return 1000 * wal.getPendingFraction(walWindow.getBytesPerS());
   }
 
   /** Returns whether sends are heavily throttled or refused until a checkpoint completes. */

@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import dev.tiller.replication.rows.BufferMemory;
+import dev.tiller.replication.store.BackgroundRate;
 import dev.tiller.replication.store.CheckpointWriter;
 import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.MetadataKind;
@@ -56,6 +57,7 @@ final class CheckpointScheduler {
 
   private volatile long catchUpPosition = Long.MAX_VALUE;
   private volatile long stallMs;
+  private long storeWrittenBytes;
   private long tickCount;
   private long startTick;
   private long startPosition;
@@ -122,6 +124,7 @@ final class CheckpointScheduler {
   private void onTick() {
     tickCount++;
     backPressure.onTick();
+    limitStoreWrites();
     boolean isStalled = isRunning.get() && backPressure.isCheckpointOverdue() && !disk.isFull();
     stallMs = isStalled ? stallMs + settings.tickMs() : 0;
     eventLoop.schedule(settings.tickMs(), this::onTick);
@@ -145,6 +148,19 @@ final class CheckpointScheduler {
     recordPosition(catchUpPositions, durablePosition, settings.raft().electionTicks());
     catchUpPosition = catchUpPositions.firstLong();
     releaseWal();
+  }
+
+  /** A flush that requests wait for, as in a split, does not yield to the log. */
+  private void limitStoreWrites() {
+    BackgroundRate rate = backPressure.backgroundRate;
+    long writtenBytes =
+        storage
+            .getStore()
+            .limitWriteRate(
+                storage.getWriter().isFlushAwaited() ? Long.MAX_VALUE : rate.getBytesPerS());
+    // A store that replaces a damaged one counts from 0.
+    rate.recordUsage(Math.max(0, writtenBytes - storeWrittenBytes));
+    storeWrittenBytes = writtenBytes;
   }
 
   private static void recordPosition(
@@ -202,7 +218,7 @@ final class CheckpointScheduler {
           Int64Value.of(neededPosition).toByteString());
       writer.writeBatch(batch);
     }
-    writer.flushStore(() -> eventLoop.execute(this::onCheckpointDurable));
+    writer.flushStoreInBackground(() -> eventLoop.execute(this::onCheckpointDurable));
   }
 
   private void onCheckpointDurable() {

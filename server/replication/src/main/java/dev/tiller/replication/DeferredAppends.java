@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.raft.Entry;
+import dev.tiller.raft.Membership;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftNode;
@@ -70,6 +71,24 @@ final class DeferredAppends {
     queue.addRequest(message);
   }
 
+  /**
+   * Returns the log delay of this leader, or of its fastest follower that is not deferred if that
+   * is longer.
+   */
+  double getWriteDelayMs() {
+    Membership membership = node.getMembership();
+    int leaderId = shard.loop.getBrokerId();
+    double followerDelayMs = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < membership.getVotersCount(); index++) {
+      int voterId = membership.getVoters(index);
+      if (voterId != leaderId && findQueue(voterId) == null) {
+        followerDelayMs = Math.min(followerDelayMs, getLogDelayMs(voterId));
+      }
+    }
+    return Math.max(
+        getLogDelayMs(leaderId), Double.isFinite(followerDelayMs) ? followerDelayMs : 0);
+  }
+
   /** Notes that an entry has been committed. */
   void restartCommitWait(long nowMs) {
     commitWaitStartMs = nowMs;
@@ -95,7 +114,7 @@ final class DeferredAppends {
       selector.forgetLags();
       return;
     }
-    setDeferredVoters(selector.selectVoters(tickBytes, lacksCores));
+    setDeferredVoters(selector.selectVoters(tickBytes, lacksCores, this::getLogDelayMs));
     queues.forEach(DeferredRequests::onTick);
     selector.recordSentIndexes(this::getSentIndex);
     scheduleCommitTimeout();
@@ -140,7 +159,10 @@ final class DeferredAppends {
   private void scheduleCommitTimeout() {
     long commitIndex = node.getCommitIndex();
     if (!queues.isEmpty() && commitIndex < node.getLastIndex()) {
-      long delayMs = commitWaitStartMs + host.settings.tickMs() - eventLoop.getMonotonicMs();
+      long delayMs =
+          commitWaitStartMs
+              + (1L + selector.getToleranceTicks()) * host.settings.tickMs()
+              - eventLoop.getMonotonicMs();
       eventLoop.schedule(
           Math.max(0, delayMs),
           () -> {
@@ -149,6 +171,12 @@ final class DeferredAppends {
             }
           });
     }
+  }
+
+  private double getLogDelayMs(int voterId) {
+    return voterId == shard.loop.getBrokerId()
+        ? host.backPressure.getLogDelayMs()
+        : shard.loop.getOwner().logDelaysByPeer.get(voterId);
   }
 
   private boolean isBusy(long tickBytes) {

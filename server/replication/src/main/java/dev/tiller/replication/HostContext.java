@@ -74,14 +74,17 @@ final class HostContext {
             settings.disk().reserveBytes());
     memory.setReferencePolicy(
         new LiveReferencePolicy(storage, disk, settings.checkpoints().bufferBytes()));
+    backPressure = new BackPressure(settings, memory, storage.getWal());
     cutSnapshots =
         new CutSnapshots(
-            storage, environment.loops().get(0), () -> disk.getReserve() != DiskReserve.SUFFICIENT);
-    backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
+            storage,
+            environment.loops().get(0),
+            backPressure.backgroundRate,
+            () -> disk.getReserve() != DiskReserve.SUFFICIENT);
     absentPeers = new AbsentPeers(settings, environment.loops().get(0)::getMonotonicMs);
     directory = new ShardDirectory(environment.loops().size());
 
-    snapshotThrottle = new SnapshotThrottle(settings.snapshots());
+    snapshotThrottle = new SnapshotThrottle(settings.snapshots(), backPressure.backgroundRate);
     metrics = new ReplicationMetrics(environment.meterRegistry(), memory, disk, directory, storage);
     metrics.damagedWalBatches.increment(recovered.damagedBatchCount());
     LongSupplier wallClockMs = environment.loops().get(0)::getWallClockMs;
@@ -123,6 +126,11 @@ final class HostContext {
   /** A peer of the previous release would not understand a report of a shortage. */
   CpuSupply getCpuSupply() {
     return featureLevel >= FeatureLevel.V4 ? cpuSupply : CpuSupply.SUFFICIENT;
+  }
+
+  /** A peer below feature level 5 would reject a frame that has a delay. */
+  int getReportedLogDelayMs() {
+    return featureLevel >= FeatureLevel.V5 ? (int) backPressure.getLogDelayMs() : 0;
   }
 
   private int countReplicas() {

@@ -31,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +84,7 @@ final class LeaderRowStore extends AbstractRowStore {
   private final RaftNode node;
   private final LoopIo loop;
   private final HostContext host;
+  private final DoubleSupplier writeDelaySource;
   private final long term;
   private final KeyRange range;
   private final ArrayDeque<SealedBatch> sealedBatches = new ArrayDeque<>();
@@ -118,6 +120,7 @@ final class LeaderRowStore extends AbstractRowStore {
       MembershipDriver membershipDriver,
       RangeChangeGate rangeChangeGate,
       Consumer<CorruptionException> onDamage,
+      DoubleSupplier writeDelaySource,
       long term) {
     super(shard.loop.host.memory.getHashSeed());
     this.shard = shard;
@@ -125,6 +128,7 @@ final class LeaderRowStore extends AbstractRowStore {
     this.rows = rows;
     this.membershipDriver = membershipDriver;
     this.rangeChangeGate = rangeChangeGate;
+    this.writeDelaySource = writeDelaySource;
     this.term = term;
     loop = shard.loop.getOwner();
     host = loop.host;
@@ -278,6 +282,11 @@ final class LeaderRowStore extends AbstractRowStore {
     return Math.max(
         (double) getUncommittedBytes() / host.settings.maxUncommittedBytes(),
         host.backPressure.getPressure());
+  }
+
+  @Override
+  public double getWriteDelayMs() {
+    return writeDelaySource.getAsDouble();
   }
 
   @Override

@@ -11,6 +11,8 @@ import dev.tiller.shard.ScanResult;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.WalAppender;
 import dev.tiller.transport.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +48,9 @@ final class LoopIo {
   final WalAppender appender;
   final DrainLimits drainLimits;
   final WaitSampler waits;
+
+  /** The {@link dev.tiller.replication.peer.PeerFrame#logDelayMs} of each peer's last frame. */
+  final Int2IntMap logDelaysByPeer = new Int2IntOpenHashMap(0);
 
   private final PeerSendQueue outbox;
   private final ReadBatcher reads;

@@ -109,7 +109,8 @@ final class PeerSendQueue {
     link.send(
         loopIndex,
         brokerId,
-        frame.completeFrame(host.getShardDrainBytesPerMs(), host.disk.getReserve()));
+        frame.completeFrame(
+            host.getShardDrainBytesPerMs(), host.disk.getReserve(), host.getReportedLogDelayMs()));
     frame.discard();
     host.metrics.sentFrames.increment();
   }

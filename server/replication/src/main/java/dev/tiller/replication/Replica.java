@@ -450,6 +450,7 @@ final class Replica implements LoopIo.FlushListener {
               membershipDriver,
               rangeChangeGate,
               this::onUnreadableRows,
+              deferredAppends::getWriteDelayMs,
               servingTerm);
     }
   }

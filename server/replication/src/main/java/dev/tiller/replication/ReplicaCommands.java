@@ -148,7 +148,7 @@ final class ReplicaCommands implements ReplicaManager {
         loop -> {
           LocalShard shard = loop.shards.findShard(shardId);
           if (shard == null || shard.removeReplica(membershipIndex, memberStartKeys)) {
-            host.storage.getWriter().flushStore(() -> result.complete(true));
+            host.storage.getWriter().flushStoreInBackground(() -> result.complete(true));
           } else {
             result.complete(false);
           }

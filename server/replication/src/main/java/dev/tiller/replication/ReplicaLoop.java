@@ -143,6 +143,7 @@ final class ReplicaLoop {
       // A frame can be read on this loop between the host's start and this loop's start task.
       return;
     }
+    io.logDelaysByPeer.put(senderId, frame.logDelayMs());
     if (io.drainLimits.recordReport(senderId, frame.drainBytesPerMs(), frame.reserve())) {
       shards.listReplicas().forEach(Replica::updateDiskLimits);
     }

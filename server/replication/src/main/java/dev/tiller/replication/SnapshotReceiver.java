@@ -287,7 +287,12 @@ final class SnapshotReceiver {
       host.shardStore.putCheckpoint(batch, shard.shardId, checkpoint);
       batch.delete(getPartialSnapshotKey());
       writer.writeBatch(batch);
-      writer.flushStore(() -> eventLoop.execute(() -> onInstalled(current, checkpoint)));
+      Runnable onDurable = () -> eventLoop.execute(() -> onInstalled(current, checkpoint));
+      if (current.offer.getUrgent()) {
+        writer.flushStore(onDurable);
+      } else {
+        writer.flushStoreInBackground(onDurable);
+      }
     } else {
       long nowNanos = eventLoop.getMonotonicNanos();
       long delayNanos =

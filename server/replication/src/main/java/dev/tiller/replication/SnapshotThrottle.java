@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.replication.store.BackgroundRate;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -46,9 +47,11 @@ final class SnapshotThrottle {
   final Permits senderPermits;
   final Permits receiverPermits;
   private final long bytesPerSecond;
+  private final BackgroundRate backgroundRate;
   private long nextChunkNanos = Long.MIN_VALUE;
 
-  SnapshotThrottle(ReplicationSettings.Snapshots settings) {
+  SnapshotThrottle(ReplicationSettings.Snapshots settings, BackgroundRate backgroundRate) {
+    this.backgroundRate = backgroundRate;
     senderPermits = new Permits(settings.maxTransferCount());
     receiverPermits = new Permits(settings.maxTransferCount());
     bytesPerSecond = settings.bytesPerSecond();
@@ -56,8 +59,13 @@ final class SnapshotThrottle {
 
   /** Accounts for a chunk and returns how many nanoseconds it must wait for earlier ones. */
   synchronized long reserveBytes(long sizeBytes, long nowNanos) {
+    backgroundRate.recordUsage(sizeBytes);
     long startNanos = Math.max(nextChunkNanos, nowNanos);
-    nextChunkNanos = startNanos + sizeBytes * TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
+    nextChunkNanos =
+        startNanos
+            + sizeBytes
+                * TimeUnit.SECONDS.toNanos(1)
+                / Math.min(bytesPerSecond, backgroundRate.getBytesPerS());
     return startNanos - nowNanos;
   }
 }

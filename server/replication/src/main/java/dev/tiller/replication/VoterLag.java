@@ -7,6 +7,9 @@ final class VoterLag {
   /** How long the peak lag is remembered, and the highest lag that is measured. */
   private static final int MEMORY_TICKS = 20;
 
+  /** The weight of a tick in the moving average of the log's delay. */
+  private static final double DELAY_WEIGHT = 0.1;
+
   /** The last index that had been sent at each tick, while the voter has not flushed it. */
   private final LongArrayFIFOQueue unflushedIndexes = new LongArrayFIFOQueue();
 
@@ -16,6 +19,7 @@ final class VoterLag {
   private int lagTicks;
   private int peakLagTicks;
   private int peakAgeTicks;
+  private double logDelayMs;
 
   /** Starts a tick. */
   void recordFlushedIndex(long newFlushedIndex) {
@@ -44,6 +48,16 @@ final class VoterLag {
     if (unflushedIndexes.size() < MEMORY_TICKS) {
       unflushedIndexes.enqueue(sentIndex);
     }
+  }
+
+  /** Call it once per tick. */
+  void recordLogDelay(double sampleMs) {
+    logDelayMs += DELAY_WEIGHT * (sampleMs - logDelayMs);
+  }
+
+  /** Returns the moving average of the time that the voter's writes wait for its disk. */
+  double getLogDelayMs() {
+    return logDelayMs;
   }
 
   int getLagTicks() {

@@ -20,13 +20,16 @@ final class WalWindow {
   private static final double MAX_BUFFER_FRACTION = 2.0 / 3;
 
   private final long maxBytes;
+  private final int tickMs;
 
   /** The durable position at each recent tick, oldest first. */
   private final LongArrayFIFOQueue positions = new LongArrayFIFOQueue();
 
   private volatile long sizeBytes;
+  private volatile long bytesPerS;
 
-  WalWindow(ReplicationSettings.Checkpoints limits) {
+  WalWindow(ReplicationSettings.Checkpoints limits, int tickMs) {
+    this.tickMs = tickMs;
     maxBytes = (long) (MAX_BUFFER_FRACTION * limits.bufferBytes());
   }
 
@@ -35,8 +38,14 @@ final class WalWindow {
     positions.enqueue(position);
     if (positions.size() > SAMPLE_TICKS) {
       long flushedBytes = position - positions.dequeueLong();
+      bytesPerS = flushedBytes * 1000 / (SAMPLE_TICKS * (long) tickMs);
       sizeBytes = Math.min(maxBytes, flushedBytes * WINDOW_TICKS / SAMPLE_TICKS);
     }
+  }
+
+  /** Returns the recent rate of flushes. Callable from any thread. */
+  long getBytesPerS() {
+    return bytesPerS;
   }
 
   /** Returns 0 until it has measured a rate. Callable from any thread. */

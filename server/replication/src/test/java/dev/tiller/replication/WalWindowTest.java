@@ -8,7 +8,7 @@ class WalWindowTest {
   private static final long MIB = 1 << 20;
 
   private final WalWindow window =
-      new WalWindow(ReplicationSettings.Checkpoints.forHeap(3072 * MIB));
+      new WalWindow(ReplicationSettings.Checkpoints.forHeap(3072 * MIB), 100);
   private long position = 1L << 40;
 
   @Test

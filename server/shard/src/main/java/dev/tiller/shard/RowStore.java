@@ -209,6 +209,14 @@ public interface RowStore {
    */
   double getWritePressure();
 
+  /**
+   * Returns how long a write waits behind earlier ones for the disks that commit it. The network's
+   * delay does not count.
+   */
+  default double getWriteDelayMs() {
+    return 0;
+  }
+
   /** Returns whether only the disk space reserved for draining the backlog is left. */
   default boolean isDiskFull() {
     return getDrainBytesPerMs() > 0;

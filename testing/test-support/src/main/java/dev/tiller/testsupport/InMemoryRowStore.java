@@ -58,6 +58,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private boolean inlineReads;
   private boolean overloaded;
   private double writePressure;
+  private double writeDelayMs;
   private long drainBytesPerMs;
   private DiskReserve diskReserve = DiskReserve.SUFFICIENT;
   private boolean stopped;
@@ -289,6 +290,15 @@ public final class InMemoryRowStore extends AbstractRowStore {
 
   public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
+  }
+
+  @Override
+  public double getWriteDelayMs() {
+    return writeDelayMs;
+  }
+
+  public void setWriteDelayMs(double writeDelayMs) {
+    this.writeDelayMs = writeDelayMs;
   }
 
   public void setWritePressure(double writePressure) {

@@ -174,7 +174,9 @@ final class CutUploader {
     long nowMs = environment.loop().getMonotonicMs();
     nextPageMs =
         Math.max(nextPageMs, (double) (nowMs - MAX_BURST_MS))
-            + 1000.0 * pageBytes / upload.maxBytesPerS;
+            + 1000.0
+                * pageBytes
+                / Math.min(upload.maxBytesPerS, backups.cuts().recordCopiedBytes(pageBytes));
     Runnable next = progress.hasResult() ? () -> finishUpload(upload) : () -> copyPage(upload);
     if (nextPageMs < nowMs + 1) {
       next.run();

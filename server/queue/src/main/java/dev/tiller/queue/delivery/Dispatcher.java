@@ -264,7 +264,6 @@ final class Dispatcher {
       grantProbe.onKeyTaken(attachment.subscribers);
     }
     lowDiskPacer.onGrantStarted();
-    attachment.subscribers.leaseDuration.onGrantStarted(queue.leaseCount, runtime.loop);
     attachment.subscribers.grantCount++;
     subscription.credit--;
     subscription.reservedCredit++;

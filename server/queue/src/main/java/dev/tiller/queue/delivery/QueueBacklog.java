@@ -21,8 +21,8 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
       return false;
     }
     return subscribers.availableAttachments.isEmpty()
-        ? runtime.flows.isLeaseDelayedByLoop(
-            subscribers.leaseDuration.getDurationNanos(runtime.loop))
+        ? runtime.flows.isLeaseDelayedByBroker(
+            subscribers.queue.leaseDuration.getDurationNanos(runtime.loop))
         : subscribers.awaitingTurn || !loader.canStartLoad(subscribers);
   }
 

@@ -23,8 +23,6 @@ final class QueueSubscribers {
   /** The one among them that is next considered for a hint. */
   int nextUnassignedIndex;
 
-  final LeaseDurationEstimator leaseDuration = new LeaseDurationEstimator();
-
   int subscriptionCount;
 
   /** The grants that have started. */

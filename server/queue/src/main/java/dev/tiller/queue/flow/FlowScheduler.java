@@ -14,8 +14,6 @@ import java.util.List;
  * whatever the latency of the network. Owned by that loop. See docs/internals/flow-control.md.
  */
 public final class FlowScheduler {
-  private static final int SLICES_PER_ROUND = 64;
-
   /**
    * A saturated loop's rounds last this long, so its system calls serve many messages each. Longer
    * ones admit bursts that other loops must finish. See journal/steady-rate.md.
@@ -53,7 +51,6 @@ public final class FlowScheduler {
   /** Whether the flows took the whole of the last round. */
   private boolean exhausted;
 
-  private int limitedFlowCount;
   private boolean roundScheduled;
   private boolean timerScheduled;
 
@@ -77,11 +74,6 @@ public final class FlowScheduler {
   /** Returns the size of the last round. */
   long getRoundBytes() {
     return roundBytes;
-  }
-
-  /** Returns the number of flows that reached a shared rate limit in the last round. */
-  int getLimitedFlowCount() {
-    return limitedFlowCount;
   }
 
   /** Returns the recent wait of a round for the loop, or 0 unless the loop is saturated. */
@@ -121,11 +113,7 @@ public final class FlowScheduler {
     delayNanos += weight * ((nowNanos - scheduledAtNanos) - delayNanos);
     roundNanos = nowNanos;
     exhausted = refillFlows();
-    limitedFlowCount = 0;
-    for (TokenBucket flow : roundFlows) {
-      limitedFlowCount += flow.hasReachedSharedLimit() ? 1 : 0;
-      flow.finishRound();
-    }
+    roundFlows.forEach(TokenBucket::finishRound);
     roundFlows.clear();
     if (exhausted) {
       scheduleRound();
@@ -155,7 +143,7 @@ public final class FlowScheduler {
 
   /** Gives slices in rotation, and returns whether the flows took the whole round. */
   private boolean refillFlows() {
-    long sliceBytes = Math.max(1, settings.roundBytes() / SLICES_PER_ROUND);
+    long sliceBytes = settings.getSliceBytes();
     long remainingBytes = roundBytes;
     while (remainingBytes > 0 && !flows.isEmpty()) {
       TokenBucket flow = flows.remove();

@@ -24,6 +24,7 @@ public record FlowSettings(
         long minBytesPerS) {
   public static final FlowSettings DEFAULT = SettingDefaults.createDefaults(FlowSettings.class);
 
+  private static final int SLICES_PER_ROUND = 64;
   private static final int BURSTS_PER_ROUND = 4;
   private static final int MAX_DEBT_ROUNDS = 64;
 
@@ -33,6 +34,11 @@ public record FlowSettings(
   /** Returns the balance of an idle flow. */
   long getBurstBytes() {
     return Math.max(1, roundBytes / BURSTS_PER_ROUND);
+  }
+
+  /** Returns what one flow gets in one turn. */
+  long getSliceBytes() {
+    return Math.max(1, roundBytes / SLICES_PER_ROUND);
   }
 
   /** Returns the debt that is a pressure of 1. */

@@ -22,8 +22,11 @@ final class QueueFlows {
    */
   private static final double MAX_AMPLIFYING_OUTPUT_PRESSURE = 0.8;
 
-  /** Lets a queue with a standing backlog store two messages for each that it delivers. */
-  private static final int STANDING_QUOTA_FACTOR = 3;
+  /** Lets producers behind a standing backlog store one message for each that is delivered. */
+  private static final double STANDING_SEND_QUOTA_FACTOR = 1.5;
+
+  /** Arrivals have been admitted elsewhere, so a standing backlog takes two for each delivery. */
+  private static final double STANDING_ARRIVAL_QUOTA_FACTOR = 3;
 
   /** The sends of producers. */
   final TokenBucket sends;
@@ -55,24 +58,27 @@ final class QueueFlows {
   /** The result of {@link Backlog#isStanding} at the last tick. */
   private boolean hasStandingBacklog;
 
-  QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
+  QueueFlows(FlowScheduler scheduler, SharedRateLimit sharedLimit, RowStore store, EventLoop loop) {
     this.store = store;
     remotePressure = new MeanPressure(loop);
     outputPressure = new MeanPressure(loop);
-    deliveries = new TokenBucket(scheduler, this::getDeliveryRole, this::getDeliveryPressure);
+    deliveries =
+        new TokenBucket(scheduler, sharedLimit, this::getDeliveryRole, this::getDeliveryPressure);
     // Arrivals ignore the output pressure, which would sustain itself in a cycle of queues.
     arrivals =
         new TokenBucket(
             scheduler,
+            sharedLimit,
             () -> TokenBucket.Role.FINISHING,
             store::getWritePressure,
             deliveries.createQuotaSource(this::getArrivalQuotaFactor));
     sends =
         new TokenBucket(
             scheduler,
+            sharedLimit,
             () -> TokenBucket.Role.ADMITTING,
             this::getSendPressure,
-            deliveries.createQuotaSource(this::getQuotaFactor));
+            deliveries.createQuotaSource(() -> getQuotaFactor(STANDING_SEND_QUOTA_FACTOR)));
   }
 
   List<TokenBucket> listFlows() {
@@ -106,18 +112,18 @@ final class QueueFlows {
     return backlog != null && backlog.isWaitingForBroker();
   }
 
-  /** Returns the tokens that the sends get for each one that the deliveries use. */
-  private double getQuotaFactor() {
+  /** Returns the tokens that a flow gets for each one that the deliveries use. */
+  private double getQuotaFactor(double standingFactor) {
     if (!isWaitingForBroker()) {
       return Double.POSITIVE_INFINITY;
     }
-    return hasStandingBacklog ? STANDING_QUOTA_FACTOR : 1;
+    return hasStandingBacklog ? standingFactor : 1;
   }
 
   /** In a cycle of queues, deliveries that wait for their outputs' arrivals must not slow those. */
   private double getArrivalQuotaFactor() {
     return DESTINATION_GAIN * outputPressure.getPressure() < TokenBucket.MIN_PRESSURE
-        ? getQuotaFactor()
+        ? getQuotaFactor(STANDING_ARRIVAL_QUOTA_FACTOR)
         : Double.POSITIVE_INFINITY;
   }
 
@@ -130,7 +136,7 @@ final class QueueFlows {
 
   private double getDeliveryPressure() {
     double writePressure = hasOutputs ? store.getWritePressure() : 0;
-    if (writePressure > 0 && !amplifying && !hasStandingBacklog) {
+    if (writePressure > 0 && !amplifying) {
       writePressure -= DELIVERY_PRESSURE_OFFSET;
     }
     double destinationPressure = DESTINATION_GAIN * outputPressure.getPressure();
@@ -145,6 +151,6 @@ final class QueueFlows {
     double destinationPressure =
         Math.max(
             hasStandingBacklog ? 0 : outputPressure.getPressure(), remotePressure.getPressure());
-    return Math.max(store.getWritePressure(), DESTINATION_GAIN * destinationPressure);
+    return DESTINATION_GAIN * destinationPressure;
   }
 }

@@ -20,8 +20,15 @@ public final class ShardFlows {
   /** A lease waits for a loop about 30 times, and the other loops can be much slower. */
   private static final int LOOP_DELAYS_PER_LEASE = 128;
 
+  /** A lease waits for two to four writes, and other shards' disks can be much slower. */
+  private static final int WRITE_DELAYS_PER_LEASE = 16;
+
+  /** From this delay, writes wait for each other rather than for one sync. */
+  private static final int CONGESTED_WRITE_DELAY_MS = 15;
+
   private final ShardContext context;
   private final FlowScheduler scheduler;
+  private final SharedRateLimit sharedLimit;
   private final Int2ObjectMap<QueueFlows> flowsByQueue = QueueMaps.createMap();
   private boolean paused;
 
@@ -29,6 +36,7 @@ public final class ShardFlows {
   public ShardFlows(ShardContext context, FlowScheduler scheduler) {
     this.context = context;
     this.scheduler = scheduler;
+    sharedLimit = new SharedRateLimit(context.loop(), scheduler.getSettings(), context.store());
   }
 
   /**
@@ -57,9 +65,14 @@ public final class ShardFlows {
     getFlows(queueId).setBacklog(backlog);
   }
 
-  /** Returns whether the loop is saturated, and its delay can explain a lease's duration. */
-  public boolean isLeaseDelayedByLoop(long leaseNanos) {
-    return leaseNanos < LOOP_DELAYS_PER_LEASE * scheduler.getSaturationDelayNanos();
+  /**
+   * Returns whether the loop or a disk is saturated, and its delay can explain a lease's duration.
+   */
+  public boolean isLeaseDelayedByBroker(long leaseNanos) {
+    double writeDelayMs = context.store().getWriteDelayMs();
+    return leaseNanos < LOOP_DELAYS_PER_LEASE * scheduler.getSaturationDelayNanos()
+        || (writeDelayMs >= CONGESTED_WRITE_DELAY_MS
+            && leaseNanos < WRITE_DELAYS_PER_LEASE * writeDelayMs * 1e6);
   }
 
   /** Charges a grant's {@code costBytes}, and the expected excess of its commit. */
@@ -159,7 +172,7 @@ public final class ShardFlows {
   private QueueFlows getFlows(int queueId) {
     QueueFlows flows = flowsByQueue.get(queueId);
     if (flows == null) {
-      flows = new QueueFlows(scheduler, context.store(), context.loop());
+      flows = new QueueFlows(scheduler, sharedLimit, context.store(), context.loop());
       flowsByQueue.put(queueId, flows);
       if (paused) {
         flows.listFlows().forEach(flow -> flow.setPaused(true));

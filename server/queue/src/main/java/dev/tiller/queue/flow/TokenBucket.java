@@ -16,9 +16,12 @@ public final class TokenBucket {
   private static final double NANOS_PER_S = 1e9;
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
+  /** The part of the minimum rate that a flow gets beyond its quota. Many flows multiply it. */
+  private static final double QUOTA_EXCESS_FRACTION = 1.0 / 16;
+
   /** How a pressure limits a flow. */
   enum Role {
-    /** The loop's flows that reach the pressure's rate share it. */
+    /** The flow gets the pressure's rate, and a share of its shard's {@link SharedRateLimit}. */
     ADMITTING,
     /** Each flow gets twice the pressure's rate. */
     FINISHING
@@ -27,6 +30,7 @@ public final class TokenBucket {
   private final FlowScheduler scheduler;
   private final Supplier<Role> roleSource;
   private final FlowSettings settings;
+  private final SharedRateLimit.Share share;
   private final DoubleSupplier pressureSource;
   private final LongSupplier quotaSource;
   private final ArrayDeque<Runnable> waiters = new ArrayDeque<>(0);
@@ -50,13 +54,18 @@ public final class TokenBucket {
   private boolean inRound;
   private boolean paused;
 
-  TokenBucket(FlowScheduler scheduler, Supplier<Role> roleSource, DoubleSupplier pressureSource) {
-    this(scheduler, roleSource, pressureSource, () -> NO_LIMIT);
-  }
-
-  /** Creates a flow that gets at most the minimum rate beyond the quotas of {@code quotaSource}. */
   TokenBucket(
       FlowScheduler scheduler,
+      SharedRateLimit sharedLimit,
+      Supplier<Role> roleSource,
+      DoubleSupplier pressureSource) {
+    this(scheduler, sharedLimit, roleSource, pressureSource, () -> NO_LIMIT);
+  }
+
+  /** Creates a flow that gets little more than the quotas of {@code quotaSource}. */
+  TokenBucket(
+      FlowScheduler scheduler,
+      SharedRateLimit sharedLimit,
       Supplier<Role> roleSource,
       DoubleSupplier pressureSource,
       LongSupplier quotaSource) {
@@ -65,12 +74,13 @@ public final class TokenBucket {
     this.scheduler = scheduler;
     this.pressureSource = pressureSource;
     settings = scheduler.getSettings();
+    share = sharedLimit.createShare(this::onShareAdmitted);
     balanceBytes = settings.getBurstBytes();
   }
 
   /** Returns whether work may start now without overtaking work that waits. */
   public boolean isOpen() {
-    return balanceBytes > 0 && waiters.isEmpty() && !paused;
+    return balanceBytes > 0 && waiters.isEmpty() && !paused && hasShare();
   }
 
   /** Runs {@code waiter} in a later task, after the earlier waiters, at a positive balance. */
@@ -83,6 +93,9 @@ public final class TokenBucket {
   public void chargeCost(long costBytes) {
     balanceBytes = Math.max(-settings.getMaxDebtBytes(), balanceBytes - costBytes);
     totalChargedBytes += costBytes;
+    if (roleSource.get() == Role.ADMITTING) {
+      share.chargeCost(costBytes);
+    }
     registerFlow();
     scheduler.onCostCharged(costBytes);
   }
@@ -138,7 +151,9 @@ public final class TokenBucket {
     inRound = true;
     double pressure = getMissingBytes() == 0 ? 0 : getPressure();
     double elapsedS = (scheduler.getRoundNanos() - refilledAtNanos) / NANOS_PER_S;
-    double newQuotaBytes = (double) quotaSource.getAsLong() + settings.minBytesPerS() * elapsedS;
+    double newQuotaBytes =
+        (double) quotaSource.getAsLong()
+            + settings.minBytesPerS() * elapsedS * QUOTA_EXCESS_FRACTION;
     quotaBytes = Math.min(quotaBytes, (double) settings.getBurstBytes()) + newQuotaBytes;
     double limitBytes = pressure < MIN_PRESSURE ? quotaBytes : getBytesPerS(pressure) * elapsedS;
     allowedBytes = (long) Math.ceil(Math.min(quotaBytes, limitBytes));
@@ -162,28 +177,39 @@ public final class TokenBucket {
     return addedBytes;
   }
 
-  boolean hasReachedSharedLimit() {
-    return allowedBytes == 0 && hasRunnableWaiter() && roleSource.get() == Role.ADMITTING;
-  }
-
   /** Runs the waiters that the balance allows. */
   void finishRound() {
     inRound = false;
-    while (balanceBytes > 0 && hasRunnableWaiter()) {
-      waiters.remove().run();
-    }
+    runWaiters();
     if (getMissingBytes() > 0) {
       registerFlow();
     }
   }
 
+  private void onShareAdmitted() {
+    runWaiters();
+    if (balanceBytes <= 0) {
+      requestTurn();
+    }
+  }
+
+  private void runWaiters() {
+    while (balanceBytes > 0 && hasRunnableWaiter()) {
+      if (!hasShare()) {
+        share.awaitAdmission();
+        return;
+      }
+      waiters.remove().run();
+    }
+  }
+
+  private boolean hasShare() {
+    return roleSource.get() == Role.FINISHING || share.tryAdmit();
+  }
+
   private double getBytesPerS(double pressure) {
     double bytesPerS = settings.getBytesPerS(pressure);
-    return roleSource.get() == Role.FINISHING
-        ? 2 * bytesPerS
-        : Math.max(
-            (double) settings.minBytesPerS(),
-            bytesPerS / Math.max(1, scheduler.getLimitedFlowCount()));
+    return roleSource.get() == Role.FINISHING ? 2 * bytesPerS : bytesPerS;
   }
 
   private double getPressure() {

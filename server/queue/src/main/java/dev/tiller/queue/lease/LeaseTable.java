@@ -368,6 +368,11 @@ public final class LeaseTable {
     long numberBytes = sign * Long.BYTES * (lease.tokenCount - 1);
     runtime.pinnedMemory.addBytes(numberBytes);
     entry.queue.leaseCount += sign;
+    if (sign > 0) {
+      entry.queue.leaseDuration.onLeaseStarted(entry.queue.leaseCount, runtime.loop);
+    } else {
+      entry.queue.leaseDuration.onLeaseEnded(entry.queue.leaseCount, runtime.loop);
+    }
     entry.queue.leaseBytes += sign * entry.getBaseBytes() + numberBytes;
   }
 }

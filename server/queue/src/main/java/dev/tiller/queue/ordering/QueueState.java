@@ -2,6 +2,7 @@ package dev.tiller.queue.ordering;
 
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.flow.LeaseDurationEstimator;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.DependentTask;
@@ -29,6 +30,8 @@ public final class QueueState {
 
   /** The number of those leases. */
   public long leaseCount;
+
+  public final LeaseDurationEstimator leaseDuration = new LeaseDurationEstimator();
 
   /** The heap of the keys that wait in memory, such as for a hold or their own outputs. */
   public long suspendedBytes;

@@ -2,12 +2,16 @@ package dev.tiller.queue.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.testsupport.InMemoryRowStore;
 import dev.tiller.testsupport.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FlowSchedulerTest {
   private static final int ROUND_BYTES = 64_000;
@@ -17,6 +21,9 @@ class FlowSchedulerTest {
   private final FlowScheduler scheduler =
       new FlowScheduler(loop, new FlowSettings(ROUND_BYTES, MIN_BYTES_PER_S));
   private final List<TokenBucket> startedItems = new ArrayList<>();
+  private final InMemoryRowStore store = new InMemoryRowStore(loop, new TreeMap<>());
+  private final SharedRateLimit sharedLimit =
+      new SharedRateLimit(loop, scheduler.getSettings(), store);
   private double pressure;
 
   @Test
@@ -56,6 +63,7 @@ class FlowSchedulerTest {
     addItems(
         new TokenBucket(
             scheduler,
+            sharedLimit,
             () -> TokenBucket.Role.ADMITTING,
             () -> 0,
             deliveries.createQuotaSource(() -> condition.get() ? 1 : Double.POSITIVE_INFINITY)),
@@ -102,10 +110,11 @@ class FlowSchedulerTest {
     assertThat(startedItems).hasSize(1000);
   }
 
-  @Test
-  void flowsShareTheRateOfAPressure() {
-    pressure = 0.5;
-    for (int count = 0; count < 10; count++) {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 2000})
+  void flowsShareTheRateOfAWritePressure(int flowCount) {
+    store.setWritePressure(0.5);
+    for (int count = 0; count < flowCount; count++) {
       startFlow(1000, 1000);
     }
     loop.advanceMs(100);
@@ -130,6 +139,20 @@ class FlowSchedulerTest {
   }
 
   @Test
+  void lightFlowOvertakesFlowsThatAreInDebtToTheSharedLimit() {
+    store.setWritePressure(0.5);
+    for (int count = 0; count < 100; count++) {
+      startFlow(1000, ROUND_BYTES);
+    }
+    loop.advanceMs(1000);
+
+    TokenBucket lightFlow = startFlow(1, 1000);
+    loop.advanceMs(5);
+
+    assertThat(startedItems).contains(lightFlow);
+  }
+
+  @Test
   void pausedFlowResumesAndClosedFlowDoesNot() {
     TokenBucket pausedFlow = startFlow(3, ROUND_BYTES);
     pausedFlow.setPaused(true);
@@ -145,7 +168,7 @@ class FlowSchedulerTest {
 
   private TokenBucket startFlow(int itemCount, int itemBytes) {
     return addItems(
-        new TokenBucket(scheduler, () -> TokenBucket.Role.ADMITTING, () -> pressure),
+        new TokenBucket(scheduler, sharedLimit, () -> TokenBucket.Role.ADMITTING, () -> pressure),
         itemCount,
         itemBytes);
   }

@@ -237,6 +237,11 @@ public final class ListStore implements CheckpointStore {
   }
 
   @Override
+  public long limitWriteRate(long bytesPerS) {
+    return store.limitWriteRate(bytesPerS);
+  }
+
+  @Override
   public long getWriteProgress() {
     return store.getWriteProgress();
   }

@@ -38,9 +38,12 @@ public final class PeerFrameWriter {
   }
 
   /** Sets the frame's header and returns its parts, borrowed until {@link #discard}. */
-  public List<SharedBuffer> completeFrame(long drainBytesPerMs, DiskReserve reserve) {
+  public List<SharedBuffer> completeFrame(
+      long drainBytesPerMs, DiskReserve reserve, int logDelayMs) {
+    int delayUnits = Math.min(logDelayMs, PeerFrame.MAX_LOG_DELAY_MS) / PeerFrame.LOG_DELAY_UNIT_MS;
     writer.setLong(0, drainBytesPerMs);
-    writer.setByte(Long.BYTES, PeerFrame.RESERVES.indexOf(reserve));
+    writer.setByte(
+        Long.BYTES, delayUnits << PeerFrame.RESERVE_BITS | PeerFrame.RESERVES.indexOf(reserve));
     return parts.listParts();
   }
 

@@ -31,6 +31,7 @@ public final class CheckpointWriter {
   private final AtomicBoolean isAwaitingRetry = new AtomicBoolean();
   private final AtomicLong batchCount = new AtomicLong();
   private final AtomicLong stepCount = new AtomicLong();
+  private final AtomicLong awaitedFlushCount = new AtomicLong();
   private volatile boolean isOutOfSpace;
 
   // Only the running task uses these three fields.
@@ -74,7 +75,22 @@ public final class CheckpointWriter {
 
   /** Runs {@code onDurable} once every earlier write is durable. */
   public void flushStore(Runnable onDurable) {
+    awaitedFlushCount.incrementAndGet();
+    flushStoreInBackground(
+        () -> {
+          awaitedFlushCount.decrementAndGet();
+          onDurable.run();
+        });
+  }
+
+  /** Does {@link #flushStore} for a caller that no request waits for. */
+  public void flushStoreInBackground(Runnable onDurable) {
     submitTask(() -> flushCallbacks.add(onDurable));
+  }
+
+  /** Returns whether a call of {@link #flushStore} is unfinished. */
+  public boolean isFlushAwaited() {
+    return awaitedFlushCount.get() > 0;
   }
 
   /** Runs {@code task} when the store shows every earlier write and no later one. */

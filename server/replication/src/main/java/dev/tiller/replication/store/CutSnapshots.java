@@ -22,6 +22,7 @@ public final class CutSnapshots implements CutSource {
 
   private final OpenStorage storage;
   private final EventLoop timerLoop;
+  private final BackgroundRate backgroundRate;
   private final BooleanSupplier isDiskLow;
 
   // Guarded by this object's monitor.
@@ -32,7 +33,12 @@ public final class CutSnapshots implements CutSource {
   private boolean isCheckScheduled;
 
   /** Snapshots retain deleted rows, so they are released once {@code isDiskLow}. */
-  public CutSnapshots(OpenStorage storage, EventLoop timerLoop, BooleanSupplier isDiskLow) {
+  public CutSnapshots(
+      OpenStorage storage,
+      EventLoop timerLoop,
+      BackgroundRate backgroundRate,
+      BooleanSupplier isDiskLow) {
+    this.backgroundRate = backgroundRate;
     this.storage = storage;
     this.timerLoop = timerLoop;
     this.isDiskLow = isDiskLow;
@@ -54,6 +60,12 @@ public final class CutSnapshots implements CutSource {
                         range,
                         StoredRanges.estimateBytes(storage.getStore(), range),
                         storage.getStore().openSnapshot())));
+  }
+
+  @Override
+  public long recordCopiedBytes(long sizeBytes) {
+    backgroundRate.recordUsage(sizeBytes);
+    return backgroundRate.getBytesPerS();
   }
 
   @Override

@@ -112,7 +112,7 @@ final class ReferenceSweep {
   private void finishPass() {
     storage
         .getWriter()
-        .flushStore(
+        .flushStoreInBackground(
             () ->
                 callback.accept(
                     new Result(marks.dropUnmarkedSegments(), summaryCount, copiedBytes)));

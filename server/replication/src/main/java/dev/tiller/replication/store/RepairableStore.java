@@ -228,6 +228,11 @@ public final class RepairableStore implements CheckpointStore {
   }
 
   @Override
+  public long limitWriteRate(long bytesPerS) {
+    return current.limitWriteRate(bytesPerS);
+  }
+
+  @Override
   public long getWriteProgress() {
     StoreCopy target = copy;
     return current.getWriteProgress()

@@ -35,7 +35,7 @@ class PeerFrameTest {
     List<ShardMessage> messages = createMessages();
     messages.forEach(writer::addMessage);
 
-    assertThat(decodeWrittenFrame()).isEqualTo(new PeerFrame(500, DiskReserve.LOW, messages));
+    assertThat(decodeWrittenFrame()).isEqualTo(new PeerFrame(500, DiskReserve.LOW, 36, messages));
   }
 
   @Test
@@ -119,7 +119,7 @@ class PeerFrameTest {
   }
 
   private ByteString takeWrittenFrame() {
-    SharedBuffer encoded = SharedBuffer.concatenate(writer.completeFrame(500, DiskReserve.LOW));
+    SharedBuffer encoded = SharedBuffer.concatenate(writer.completeFrame(500, DiskReserve.LOW, 36));
     writer.discard();
     writer = new PeerFrameWriter();
     ByteString frame = encoded.copyToByteString();

@@ -41,6 +41,9 @@ public interface CutSource {
   /** Returns the shards that have reached the cut, and restarts its retention time. */
   List<ShardCut> listCuts(long cutNumber);
 
+  /** Counts bytes of a backup, and returns the bytes per second that the disk has left for it. */
+  long recordCopiedBytes(long sizeBytes);
+
   /** Frees the disk space that the cuts up to {@code cutNumber} retain. */
   void releaseCuts(long cutNumber);
 }

@@ -97,6 +97,14 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
     return 0;
   }
 
+  /**
+   * Limits flushes and compactions to {@code bytesPerS}, or to the store's own limit if that is
+   * lower, and returns the bytes that they have written so far. It does not block.
+   */
+  default long limitWriteRate(long bytesPerS) {
+    return 0;
+  }
+
   /** Returns the space available to this process on the store's volume. */
   long getFreeDiskBytes();
 

@@ -463,6 +463,11 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   }
 
   @Override
+  public long limitWriteRate(long bytesPerS) {
+    return counters.limitWriteRate(bytesPerS);
+  }
+
+  @Override
   public long getWriteProgress() {
     return counters.getWriteProgress();
   }

@@ -64,11 +64,13 @@ final class RocksDbOptions implements AutoCloseable {
   private final TablePropertiesCollectorFactory tombstoneCollector;
   private final Cache cache;
   private final RateLimiter rateLimiter;
+  private final long maxWriteBytesPerS;
   private final Options options = new Options();
 
   RocksDbOptions(RocksDbSettings settings) {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, CACHE_METADATA_FRACTION);
-    rateLimiter = new RateLimiter(settings.maxWriteBytesPerS(), REFILL_PERIOD_US);
+    maxWriteBytesPerS = settings.maxWriteBytesPerS();
+    rateLimiter = new RateLimiter(maxWriteBytesPerS, REFILL_PERIOD_US);
     long windowRowCount =
         Math.max(
             MIN_TOMBSTONE_WINDOW_ROW_COUNT,
@@ -136,6 +138,12 @@ final class RocksDbOptions implements AutoCloseable {
   long getWrittenBytes() {
     return statistics.getTickerCount(TickerType.FLUSH_WRITE_BYTES)
         + statistics.getTickerCount(TickerType.COMPACT_WRITE_BYTES);
+  }
+
+  /** See {@link CheckpointStore#limitWriteRate}. */
+  long limitWriteRate(long bytesPerS) {
+    rateLimiter.setBytesPerSecond(Math.min(bytesPerS, maxWriteBytesPerS));
+    return rateLimiter.getTotalBytesThrough();
   }
 
   /** Returns a sum that grows with each write, sync or read of a flush or compaction. */

@@ -16,7 +16,9 @@ final class StoreCounters {
   private final Lock sharedLock;
   private final MeterRegistry registry;
   private final LongSupplier writeProgress;
+  private final LongSupplier rateLimitUpdate;
   private final List<Meter> meters;
+  private volatile long maxWriteBytesPerS;
   private boolean isClosed;
 
   /** The owner excludes the holders of {@code sharedLock} while it calls {@link #close}. */
@@ -24,6 +26,7 @@ final class StoreCounters {
     this.sharedLock = sharedLock;
     this.registry = registry;
     writeProgress = createCounter(options::getWriteProgress);
+    rateLimitUpdate = createCounter(() -> options.limitWriteRate(maxWriteBytesPerS));
     meters =
         List.of(
             registerCounter("tiller.checkpoint.bytes", options::getWrittenBytes),
@@ -32,6 +35,12 @@ final class StoreCounters {
 
   long getWriteProgress() {
     return writeProgress.getAsLong();
+  }
+
+  /** See {@link CheckpointStore#limitWriteRate}. */
+  long limitWriteRate(long bytesPerS) {
+    maxWriteBytesPerS = bytesPerS;
+    return rateLimitUpdate.getAsLong();
   }
 
   /** Call it before the options are closed. */

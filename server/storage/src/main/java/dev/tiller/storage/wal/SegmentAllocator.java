@@ -28,6 +28,9 @@ final class SegmentAllocator implements AutoCloseable {
    */
   private static final int MIN_UNFILLED_BATCH_BLOCKS = 8;
 
+  /** The zeros between two syncs, for which the log's own flushes may have to wait. */
+  private static final int ZERO_FILL_STEP_BYTES = 2 << 20;
+
   /** The mean size of a batch covers about this many batches. */
   private static final int MEAN_BATCH_COUNT = 64;
 
@@ -359,10 +362,7 @@ final class SegmentAllocator implements AutoCloseable {
     Segment segment = new Segment(nextFileId++, manifest.getEndPosition(), (int) sizeBytes);
     BlockFile file = files.openFile(segment);
     try {
-      if (meanBatchBytes < (long) MIN_UNFILLED_BATCH_BLOCKS * settings.blockBytes()
-          || !environment.fileSystem().allocateSpace(segment.getFileName(), sizeBytes)) {
-        fillWithZeros(segment);
-      }
+      fillSegment(segment, file);
       file.sync();
       environment.fileSystem().syncDirectory();
     } catch (IOException e) {
@@ -372,12 +372,35 @@ final class SegmentAllocator implements AutoCloseable {
     return segment;
   }
 
-  private void fillWithZeros(Segment segment) throws IOException {
-    if (zeros == null) {
-      zeros = environment.fileSystem().allocateBuffer(settings.bufferBytes());
+  /**
+   * Writes zeros while the batches are small, and only allocates the rest. Zeros that delay the log
+   * make its batches large, and so end themselves.
+   */
+  private void fillSegment(Segment segment, BlockFile file) throws IOException {
+    boolean canAllocate = true;
+    long position = segment.startPosition();
+    while (position < segment.getEndPosition()) {
+      if (canAllocate
+          && meanBatchBytes >= (long) MIN_UNFILLED_BATCH_BLOCKS * settings.blockBytes()) {
+        if (environment.fileSystem().allocateSpace(segment.getFileName(), segment.sizeBytes())) {
+          return;
+        }
+        canAllocate = false;
+      }
+      if (position > segment.startPosition()) {
+        file.sync();
+      }
+      if (zeros == null) {
+        zeros = environment.fileSystem().allocateBuffer(settings.bufferBytes());
+      }
+      long endPosition =
+          Math.min(
+              segment.getEndPosition(),
+              position + Math.max(ZERO_FILL_STEP_BYTES, settings.blockBytes()));
+      files.writeZeros(segment, position, endPosition, zeros);
+      zeroedBytes.increment((double) (endPosition - position));
+      position = endPosition;
     }
-    files.writeZeros(segment, segment.startPosition(), segment.getEndPosition(), zeros);
-    zeroedBytes.increment(segment.sizeBytes());
   }
 
   private synchronized void onOutOfSpace(IOException cause) {

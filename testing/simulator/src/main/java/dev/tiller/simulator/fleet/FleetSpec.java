@@ -18,6 +18,7 @@ public record FleetSpec(
     int coreCount,
     double costScale,
     double speedRatio,
+    double diskMbPerS,
     double minRoundTripMs,
     double maxRoundTripMs,
     int clientCount,
@@ -29,6 +30,7 @@ public record FleetSpec(
     requireRange("the number of cores", coreCount, 1, 64);
     requireRange("the cost scale", costScale, 1, 200);
     requireRange("the speed ratio", speedRatio, 1, 100);
+    requireRange("the rate of a disk in MB/s", diskMbPerS, 1, 100_000);
     requireRange("the minimum round trip", minRoundTripMs, 0, 1000);
     requireRange("the maximum round trip", maxRoundTripMs, minRoundTripMs, 1000);
     requireRange("the number of clients", clientCount, 1, 1000);

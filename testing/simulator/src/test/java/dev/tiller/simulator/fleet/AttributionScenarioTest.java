@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class AttributionScenarioTest {
   private static final int PART_COUNT = 2;
 
-  private final FleetSpec spec = new FleetSpec(1, 3, 2, 1, 1, 1, 2, 1, 1, Map.of());
+  private final FleetSpec spec = new FleetSpec(1, 3, 2, 1, 1, 1000, 1, 2, 1, 1, Map.of());
   private final Scheduler scheduler = new Scheduler(spec.seed(), null);
   private final Fleet fleet = new Fleet(scheduler, spec, new JitteryLinks(scheduler, spec));
   private final WorkloadBuilder workload =

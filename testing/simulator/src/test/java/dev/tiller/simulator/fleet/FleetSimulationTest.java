@@ -44,7 +44,7 @@ class FleetSimulationTest {
   }
 
   private static FleetSimulation createSimulation() {
-    return new FleetSimulation(new FleetSpec(1, 3, 4, 40, 2, 3, 40, 2, 1, Map.of()));
+    return new FleetSimulation(new FleetSpec(1, 3, 4, 40, 2, 1000, 3, 40, 2, 1, Map.of()));
   }
 
   private static FleetSimulation.Result runLoad(FleetSimulation simulation, int durationSeconds) {

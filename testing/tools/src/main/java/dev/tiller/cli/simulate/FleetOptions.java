@@ -39,6 +39,12 @@ final class FleetOptions {
   private double speedRatio = 2;
 
   @Option(
+      names = "--disk-mb-per-s",
+      paramLabel = "RATE",
+      description = "The rate at which each broker's disk writes. Default: 1000.")
+  private double diskMbPerS = 1000;
+
+  @Option(
       names = "--min-round-trip-ms",
       paramLabel = "MS",
       converter = Milliseconds.class,
@@ -74,6 +80,7 @@ final class FleetOptions {
         coreCount,
         costScale,
         speedRatio,
+        diskMbPerS,
         minRoundTripMs,
         maxRoundTripMs,
         clientCount,
