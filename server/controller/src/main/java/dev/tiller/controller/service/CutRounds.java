@@ -75,11 +75,11 @@ final class CutRounds {
     }
     ShardBarrier barrier =
         new ShardBarrier(
-            metadata,
+            store,
             shards,
             loop,
             0,
-            number -> LogCatalogVersion.newBuilder().setCutNumber(number),
+            number -> LogCatalogVersion.newBuilder(),
             range -> finishRoundIfLogged());
     Round round = new Round(call, cutNumber, barrier);
     current = round;

@@ -43,16 +43,17 @@ final class MetadataBarrier {
 
     this.loop = loop;
     this.timeoutMs = timeoutMs;
+    // A deposed leader can see a drain end, but not the cuts that its successor has started.
     barrier =
         new ShardBarrier(
-            metadata,
+            store,
             shards,
             loop,
             getConfirmedVersion(),
             version ->
                 LogCatalogVersion.newBuilder()
                     .setVersion(version)
-                    .setDrainedGeneration(metadata.getCluster().getDrainedGeneration()),
+                    .setDrainedGeneration(store.getCommittedCluster().getDrainedGeneration()),
             this::onRangeLogged);
     barrier.raiseNumber(
         Stream.concat(

@@ -21,6 +21,7 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.EventLoop;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +37,13 @@ final class MetadataStore {
   private static final int MAX_SCAN_BYTES = 1 << 20;
   private static final int MAX_RECORDS_PER_TASK = 1024;
 
+  private record ClusterWrite(long batch, ClusterRecord cluster) {}
+
   private final RowStore rows;
   private final ControlSettings settings;
   private final ClusterMetadata metadata = new ClusterMetadata();
+  private final ArrayDeque<ClusterWrite> uncommittedClusters = new ArrayDeque<>();
+  private ClusterRecord committedCluster = ClusterRecord.getDefaultInstance();
   private long lastWrittenBatch;
 
   MetadataStore(RowStore rows, ControlSettings settings) {
@@ -69,8 +74,16 @@ final class MetadataStore {
     }
   }
 
+  /** Returns the cluster's record without the writes that have yet to commit. */
+  ClusterRecord getCommittedCluster() {
+    removeCommittedWrites();
+    return committedCluster;
+  }
+
   void putCluster(ClusterRecord.Builder cluster) {
     writeRecord(MetadataRecord.newBuilder().setCluster(cluster));
+    removeCommittedWrites();
+    uncommittedClusters.add(new ClusterWrite(lastWrittenBatch, metadata.getCluster()));
   }
 
   void putBroker(BrokerRecord.Builder broker) {
@@ -108,6 +121,13 @@ final class MetadataStore {
       MetadataRecord oldest = metadata.getTombstones().firstEntry().getValue();
       rows.delete(RecordKeys.getKey(oldest));
       putCluster(metadata.getCluster().toBuilder().setTombstoneHorizon(oldest.getVersion()));
+    }
+  }
+
+  private void removeCommittedWrites() {
+    while (!uncommittedClusters.isEmpty()
+        && uncommittedClusters.getFirst().batch() <= rows.getCommittedBatch()) {
+      committedCluster = uncommittedClusters.remove().cluster();
     }
   }
 
@@ -172,6 +192,7 @@ final class MetadataStore {
     if (records.hasNext()) {
       loop.scheduleNanos(1, () -> applyRecords(records, loop, onLoaded));
     } else {
+      committedCluster = metadata.getCluster();
       onLoaded.run();
     }
   }

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Has every queue shard log a number that only rises, such as a metadata version or a cut. Each
  * shard follows the newest number by itself, so one without a leader delays no other. It tracks
  * route keys rather than shards, which may split or merge. Owned by the controller's loop.
+ *
+ * <p>Every request carries the committed cut number, because it may follow from an answer that
+ * another shard gave after its cut. Otherwise: (1) a source cuts with a record in its outbox, and
+ * then reports that as drained; (2) the destination deletes the watermark, and then cuts; (3) the
+ * restored destination stores the record again.
  */
 final class ShardBarrier {
   static final KeyRange ALL_KEYS = new KeyRange(0, RouteKeys.END_KEY);
@@ -40,6 +45,7 @@ final class ShardBarrier {
     }
   }
 
+  private final MetadataStore store;
   private final ClusterMetadata metadata;
   private final ShardCaller shards;
   private final EventLoop loop;
@@ -58,13 +64,14 @@ final class ShardBarrier {
    * @param onLogged receives each range whose logged number has risen
    */
   ShardBarrier(
-      ClusterMetadata metadata,
+      MetadataStore store,
       ShardCaller shards,
       EventLoop loop,
       long loggedNumber,
       LongFunction<LogCatalogVersion.Builder> requestFactory,
       Consumer<KeyRange> onLogged) {
-    this.metadata = metadata;
+    this.store = store;
+    this.metadata = store.getMetadata();
     this.shards = shards;
     this.loop = loop;
     this.requestFactory = requestFactory;
@@ -140,7 +147,11 @@ final class ShardBarrier {
     shards.sendToKey(
         part.startKey,
         Request.newBuilder()
-            .setLogCatalogVersion(requestFactory.apply(number).setRouteKey(part.startKey)),
+            .setLogCatalogVersion(
+                requestFactory
+                    .apply(number)
+                    .setRouteKey(part.startKey)
+                    .setCutNumber(store.getCommittedCluster().getCutNumber())),
         response -> {
           // The loop drops both tasks if this leadership has ended.
           if (response.hasFailure()) {

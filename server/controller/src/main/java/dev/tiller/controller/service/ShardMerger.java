@@ -96,16 +96,14 @@ final class ShardMerger {
     ClusterRecord cluster = metadata.getCluster();
     int generation = cluster.getLastGeneration() + 1;
     store.putCluster(cluster.toBuilder().setLastGeneration(generation));
-    // With the cut number, no backup has a record whose watermark it lacks.
     LogCatalogVersion request =
         LogCatalogVersion.newBuilder()
             .setVersion(metadata.getVersion())
-            .setCutNumber(cluster.getCutNumber())
             .setNewGeneration(generation)
             .build();
     ShardBarrier barrier =
         new ShardBarrier(
-            metadata,
+            store,
             shards,
             loop,
             0,

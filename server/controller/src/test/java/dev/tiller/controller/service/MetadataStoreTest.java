@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.RecordKeys;
+import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.InMemoryRowStore;
@@ -39,6 +40,24 @@ class MetadataStoreTest {
 
     assertThat(observedVersions).endsWith((long) RECORD_COUNT);
     assertThat(observedVersions).anyMatch(version -> version > 0 && version < RECORD_COUNT);
+  }
+
+  /** A deposed leader commits nothing, so it sends no shard a cut number or drain of its own. */
+  @Test
+  void committedClusterOmitsUncommittedWrites() {
+    InMemoryRowStore rows = new InMemoryRowStore(loop, new TreeMap<>());
+    MetadataStore store = new MetadataStore(rows, ControlSettings.DEFAULT);
+    store.putCluster(ClusterRecord.newBuilder().setCutNumber(1));
+    loop.advanceMs(10);
+
+    rows.setCommitsPaused(true);
+    store.putCluster(ClusterRecord.newBuilder().setCutNumber(2));
+    loop.advanceMs(10);
+    assertThat(store.getCommittedCluster().getCutNumber()).isEqualTo(1);
+
+    rows.setCommitsPaused(false);
+    loop.advanceMs(10);
+    assertThat(store.getCommittedCluster().getCutNumber()).isEqualTo(2);
   }
 
   private void sampleVersions(MetadataStore store, List<Long> versions, int sampleCount) {

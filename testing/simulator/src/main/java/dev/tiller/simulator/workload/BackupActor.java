@@ -6,7 +6,6 @@ import dev.tiller.client.Message;
 import dev.tiller.client.ProducerSession;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
@@ -39,6 +38,7 @@ final class BackupActor {
   private final Set<Effect> committedEffects = new HashSet<>();
   private final List<Backup> backups = new ArrayList<>();
   private CompletableFuture<?> lastSend = CompletableFuture.completedFuture(0);
+  private long epoch;
   private long savedCount;
 
   BackupActor(SimulatedCluster cluster, Traffic traffic, TillerClient client) {
@@ -57,12 +57,13 @@ final class BackupActor {
             .withLeaseDuration(Duration.ofSeconds(2));
     LedgerPipeline.QUEUES.forEach(
         queue -> cluster.awaitResult(cluster.getAdmin().createQueue(queue, options)));
-    long epoch = openProducer(cluster).epoch();
+    epoch = openProducer(cluster).epoch();
     LedgerPipeline.startWorker(client, effect -> {}, committedEffects::add);
     if (scheduler.drawChance(0.7)) {
       cluster.getNetwork().setRequestDelayFunction(this::drawCutDelayMs);
     }
-    traffic.repeatStep("send-ledger", MAX_SEND_GAP_MS, () -> sendMessages(epoch));
+    traffic.repeatStep(
+        "send-ledger", MAX_SEND_GAP_MS, () -> traffic.isStopped() ? lastSend : sendMessages());
     traffic.repeatStep(
         "backup",
         MAX_BACKUP_GAP_MS,
@@ -80,32 +81,43 @@ final class BackupActor {
     if (backups.isEmpty()) {
       cluster.awaitSuccess(this::createBackup);
     }
+    if (scheduler.drawChance(0.3)) {
+      verifyBackupDuringDrain();
+    }
     for (int count = Math.min(MAX_RESTORE_COUNT, backups.size()); count > 0; count--) {
       verifyBackup(backups.remove(scheduler.getRandom().nextInt(backups.size())));
     }
   }
 
-  /** Without delays, all shards cut within a round trip, and few transfers cross the cut. */
-  private int drawCutDelayMs(RequestBody body) {
-    boolean isCut = ProtobufRequest.unwrapRequest(body).getLogCatalogVersion().getCutNumber() != 0;
-    return isCut && scheduler.drawChance(0.6) ? CUT_DELAY_MS : 0;
+  /** Under traffic, transfers spread the cut sooner than a drain ends. */
+  private void verifyBackupDuringDrain() {
+    BackupDuringDrain fault = new BackupDuringDrain(cluster);
+    if (fault.startDrain()) {
+      CompletableFuture<?> send = sendMessages();
+      cluster.awaitResult(fault.runBackup(this::createBackup, key -> scheduler.drawChance(0.5)));
+      cluster.awaitResult(send);
+      verifyBackup(backups.remove(backups.size() - 1));
+    }
   }
 
-  private CompletableFuture<?> sendMessages(long epoch) {
-    if (!traffic.isStopped()) {
-      List<Message> messages =
-          LongStream.rangeClosed(savedCount + 1, savedCount + scheduler.drawValue(1, 1, 3))
-              .mapToObj(number -> LedgerPipeline.createMessage(LedgerPipeline.SOURCE_QUEUE, number))
-              .toList();
-      lastSend =
-          cluster
-              .repeatUntilSuccess(
-                  () ->
-                      client
-                          .getLowLevelClient()
-                          .send(LedgerPipeline.PRODUCER, epoch, savedCount + 1, messages))
-              .thenRun(() -> savedCount += messages.size());
-    }
+  /** Without delays, all shards cut within a round trip, and few transfers cross the cut. */
+  private int drawCutDelayMs(RequestBody body) {
+    return BackupDuringDrain.isCutRequest(body) && scheduler.drawChance(0.6) ? CUT_DELAY_MS : 0;
+  }
+
+  private CompletableFuture<?> sendMessages() {
+    List<Message> messages =
+        LongStream.rangeClosed(savedCount + 1, savedCount + scheduler.drawValue(1, 1, 3))
+            .mapToObj(number -> LedgerPipeline.createMessage(LedgerPipeline.SOURCE_QUEUE, number))
+            .toList();
+    lastSend =
+        cluster
+            .repeatUntilSuccess(
+                () ->
+                    client
+                        .getLowLevelClient()
+                        .send(LedgerPipeline.PRODUCER, epoch, savedCount + 1, messages))
+            .thenRun(() -> savedCount += messages.size());
     return lastSend;
   }
 

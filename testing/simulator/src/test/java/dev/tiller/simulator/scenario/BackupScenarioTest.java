@@ -18,6 +18,7 @@ import dev.tiller.shard.replica.CutSource;
 import dev.tiller.simulator.cluster.MemoryBackupLocation;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.workload.BackupDuringDrain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,11 @@ class BackupScenarioTest {
 
   static Stream<Pipeline> createFourBrokers() {
     return Pipeline.createSizedPipelines(4, Map.of());
+  }
+
+  static Stream<Pipeline> createMergingClusters() {
+    return Pipeline.createConfiguredPipelines(
+        Map.of("control.planner.merge-delay-ms", "1000", "control.planner.shards-per-broker", "1"));
   }
 
   static Stream<Pipeline> createClustersBeforeUpgrade() {
@@ -111,6 +117,23 @@ class BackupScenarioTest {
       assertThat(copy.getStats(INPUT).storedTotal()).isEqualTo(stateLength);
       assertThat(copy.getStats(OUTPUT).committedTotal()).isEqualTo(stateLength);
     }
+  }
+
+  /** Only the controller can tell the destination of the cut before it deletes its watermarks. */
+  @ParameterizedTest
+  @MethodSource("createMergingClusters")
+  void outputThatAMergeDrainsDuringTheCutIsRestoredOnce(Pipeline source) {
+    long destinationKey = source.findShard(OUTPUT).startKey();
+    assertThat(source.findShard(INPUT).startKey()).isNotEqualTo(destinationKey);
+    source.saveMessages(KEY, "a");
+    BackupDuringDrain fault = new BackupDuringDrain(source.getCluster());
+    assertThat(fault.startDrain()).isTrue();
+
+    source.startApplication().client().newWorker(INPUT).start(Pipeline::stageEffects);
+    source.awaitResult(
+        fault.runBackup(source.getCluster()::createBackup, key -> key == destinationKey));
+
+    restoreCopy(source).verifyEffects(Map.of(KEY, "a"));
   }
 
   @ScenarioTest
