@@ -15,8 +15,11 @@ A rolled-back disk gets the same answer, as it would from the parent's snapshot.
 **Cost.** One local record, and one fetch of the metadata at a directory's first start with this release. The earlier rules stay for shards from before that start.
 A broker must keep its record of each removed replica, as it did.
 
-**Open.** Seed 41013655 on e78615a6 still ends with two empty voters. Its third broker got no reply from the controller between 0.9 s after the init and its crash,
-so it probably had no origin yet; the record itself was not inspected. A broker that forms a new cluster has no earlier disk, and could store the origin 0 with its identity.
+**A gap after the init.** Seed 41013655 on e78615a6 still ended with two empty voters. The first fetch of the origin precedes the controller's election, and the next follows a heartbeat later,
+so a broker that crashed just after `cluster init` had none. A bootstrap order now stores the origin before it is answered, if the controller has not yet changed its metadata.
+An order of a later attempt may come from a stale cache, and stores nothing. The cost is one more flush during an init or restore.
 
-**Tests.** `MissedMergeScenarioTest.brokerThatMissedAPartOfARetiredShardIsNoLostDisk`; `MissingReplicaTest.partWhoseOfferComesFirstIsNoLostDiskAfterARestart` and
+**Open.** A directory of release 0.4 that has missed the splits gets its origin only after them, and so still counts as empty.
+
+**Tests.** `MissedMergeScenarioTest.brokerThatMissedAPartOfARetiredShardIsNoLostDisk` and `brokerThatHasBeenDownSinceTheInitIsNoLostDisk`; `MissingReplicaTest.partWhoseOfferComesFirstIsNoLostDiskAfterARestart` and
 `missedShardIsNoLostDiskOnlyIfItIsNewerThanTheDiskAndHasTheBrokerAsAVoter`; `ShardMergeTest.onlyAnErasedDiskCountsLaterShardsAsPossiblyLost`.

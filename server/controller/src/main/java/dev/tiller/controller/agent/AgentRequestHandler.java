@@ -62,7 +62,7 @@ final class AgentRequestHandler {
     this.localView = localView;
     this.synchronizer = synchronizer;
     this.isStopping = isStopping;
-    bootstrap = new BootstrapParticipant(context);
+    bootstrap = new BootstrapParticipant(context, localView.getDiskOrigin());
     backups = new BackupCoordinator(context);
     uploader = new CutUploader(context.environment());
     this.incarnation = incarnation;

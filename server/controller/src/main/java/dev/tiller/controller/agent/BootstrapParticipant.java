@@ -31,12 +31,14 @@ import java.util.stream.Stream;
 /** A named broker's side of {@link ClusterInitialization}. Owned by the agent's loop. */
 final class BootstrapParticipant {
   private final AgentContext context;
+  private final DiskOrigin diskOrigin;
   private final RestoreParticipant restore;
   private final Set<String> arbiterAddresses = new TreeSet<>();
   private OptionalLong promisedNonce = OptionalLong.empty();
 
-  BootstrapParticipant(AgentContext context) {
+  BootstrapParticipant(AgentContext context, DiskOrigin diskOrigin) {
     this.context = context;
+    this.diskOrigin = diskOrigin;
     restore = new RestoreParticipant(context);
   }
 
@@ -132,7 +134,19 @@ final class BootstrapParticipant {
     if (!context.membership().adoptListedId(/* isFromPeerCache= */ false)) {
       throw new RefusalException(FailureCode.CONFLICT, "it was removed from the cluster");
     }
-    context.membership().runWhenJoined(() -> createReplicas(otherControllerRows, onCompleted));
+    context
+        .membership()
+        .runWhenJoined(
+            () -> createReplicas(otherControllerRows, () -> saveOrigin(ordered, onCompleted)));
+  }
+
+  /** Metadata that the controller has not yet changed lists every shard that has existed. */
+  private void saveOrigin(ClusterMetadata ordered, Runnable onCompleted) {
+    if (ordered.getShardAt(RouteKeys.CONTROLLER_KEY).getAwaitingBootstrap()) {
+      diskOrigin.saveOrigin(ordered.getCluster().getLastShardId(), onCompleted);
+    } else {
+      onCompleted.run();
+    }
   }
 
   private void createReplicas(List<Row> otherControllerRows, Runnable onCompleted) {

@@ -286,7 +286,7 @@ public final class ControlAgent implements AutoCloseable {
     LOGGER.info("Running as broker {} of cluster {}", getBrokerId(), getClusterId());
     new StorageWatchdog(context, localView).scheduleCheck();
     context.environment().listener().onJoined(getClusterId(), getBrokerId());
-    localView.getDiskOrigin().loadOrigin(synchronizer, localView::publishExclusions);
+    localView.getDiskOrigin().loadOrigin(synchronizer);
     localView.publishExclusions();
     context.environment().replicas().start(getBrokerId());
     areReplicasStarted = true;

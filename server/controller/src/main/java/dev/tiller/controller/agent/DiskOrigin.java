@@ -4,15 +4,20 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 
 /**
- * The last shard ID that the controller had issued after this data directory took its broker's ID.
- * No earlier disk of the broker held a shard with a higher ID. Owned by the agent's loop.
+ * The last shard ID that had been issued once this data directory took its broker's ID. No earlier
+ * disk of the broker held a shard with a higher ID. Owned by the agent's loop.
  */
 final class DiskOrigin {
   private final AgentContext context;
+  private final Runnable onChanged;
   private int lastEarlierShardId = Integer.MAX_VALUE;
 
-  DiskOrigin(AgentContext context) {
+  /** The lowest ID that is stored or being written. */
+  private int minWrittenShardId = Integer.MAX_VALUE;
+
+  DiskOrigin(AgentContext context, Runnable onChanged) {
     this.context = context;
+    this.onChanged = onChanged;
   }
 
   /** Returns {@link Integer#MAX_VALUE} until the ID is known. */
@@ -20,41 +25,45 @@ final class DiskOrigin {
     return lastEarlierShardId;
   }
 
-  /** Reads the ID, or asks the controller until it answers and then runs {@code onFetched}. */
-  void loadOrigin(MetadataSynchronizer synchronizer, Runnable onFetched) {
+  /** Reads the ID, or asks the controller until it answers. */
+  void loadOrigin(MetadataSynchronizer synchronizer) {
     ByteString value = context.environment().localRecords().getRecord(getRecordName());
     if (value == null) {
-      fetchOrigin(synchronizer, onFetched);
+      fetchOrigin(synchronizer);
     } else {
       lastEarlierShardId = Ints.fromByteArray(value.toByteArray());
+      minWrittenShardId = lastEarlierShardId;
     }
   }
 
-  /** A peer's cache or a heartbeat's reply could lack shards that the previous disk held. */
-  private void fetchOrigin(MetadataSynchronizer synchronizer, Runnable onFetched) {
-    synchronizer.refreshFromController(
-        failure -> {
-          if (failure == null) {
-            saveOrigin(context.metadata().getCluster().getLastShardId(), onFetched);
-          } else {
-            context
-                .getLoop()
-                .schedule(
-                    context.getSettings().heartbeatIntervalMs(),
-                    () -> fetchOrigin(synchronizer, onFetched));
-          }
-        });
-  }
-
-  private void saveOrigin(int lastShardId, Runnable onSaved) {
+  /** Stores {@code lastShardId} unless a lower ID is known. The broker must have joined. */
+  void saveOrigin(int lastShardId, Runnable onDurable) {
+    int shardId = Math.min(minWrittenShardId, lastShardId);
+    minWrittenShardId = shardId;
     AgentEnvironment environment = context.environment();
     environment.runWhenComplete(
         environment
             .localRecords()
-            .putRecord(getRecordName(), ByteString.copyFrom(Ints.toByteArray(lastShardId))),
+            .putRecord(getRecordName(), ByteString.copyFrom(Ints.toByteArray(shardId))),
         unused -> {
-          lastEarlierShardId = lastShardId;
-          onSaved.run();
+          lastEarlierShardId = Math.min(lastEarlierShardId, shardId);
+          onChanged.run();
+          onDurable.run();
+        });
+  }
+
+  /** A peer's cache or a heartbeat's reply could lack shards that the previous disk held. */
+  private void fetchOrigin(MetadataSynchronizer synchronizer) {
+    synchronizer.refreshFromController(
+        failure -> {
+          if (failure == null) {
+            saveOrigin(context.metadata().getCluster().getLastShardId(), () -> {});
+          } else {
+            context
+                .getLoop()
+                .schedule(
+                    context.getSettings().heartbeatIntervalMs(), () -> fetchOrigin(synchronizer));
+          }
         });
   }
 

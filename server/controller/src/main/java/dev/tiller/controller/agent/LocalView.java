@@ -32,7 +32,7 @@ final class LocalView {
 
   LocalView(AgentContext context) {
     this.context = context;
-    diskOrigin = new DiskOrigin(context);
+    diskOrigin = new DiskOrigin(context, this::publishExclusions);
   }
 
   DiskOrigin getDiskOrigin() {

@@ -29,6 +29,10 @@ class MissedMergeScenarioTest {
   private static final int POLL_MS = 100;
   private static final int MAX_POLL_COUNT = 100;
 
+  private static final Map<String, String> SHORT_LOG_SETTINGS =
+      Map.of(
+          "replication.disk.wal-retention-ms", "300", "replication.checkpoints.interval-ms", "500");
+
   private record Queue(String name, long startKey) {}
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
@@ -43,13 +47,21 @@ class MissedMergeScenarioTest {
 
   @Test
   void brokerThatMissedAPartOfARetiredShardIsNoLostDisk() {
-    startCluster(
-        Map.of(
-            "replication.disk.wal-retention-ms",
-            "300",
-            "replication.checkpoints.interval-ms",
-            "500"));
+    startCluster(SHORT_LOG_SETTINGS);
+    createQueues();
     absent.crashProcess(false);
+    missMergeAndLoseSecondDisk();
+  }
+
+  @Test
+  void brokerThatHasBeenDownSinceTheInitIsNoLostDisk() {
+    startCluster(SHORT_LOG_SETTINGS);
+    absent.crashProcess(false);
+    createQueues();
+    missMergeAndLoseSecondDisk();
+  }
+
+  private void missMergeAndLoseSecondDisk() {
     splitAt(queues.get(1).startKey() + 1);
     splitAt(queues.get(2).startKey());
     deleteAndAwaitMerge(queues.get(1));
@@ -88,6 +100,7 @@ class MissedMergeScenarioTest {
             "replication.raft.max-append-bytes", "256",
             "replication.raft.max-inflight-bytes", "1024",
             "replication.raft.demotion-ticks", "10000"));
+    createQueues();
     splitAt(queues.get(3).startKey() + 1);
     scheduler.runForMs(1000);
     setAbsentBrokerIsolated(20_000);
@@ -122,6 +135,9 @@ class MissedMergeScenarioTest {
     admin = cluster.getAdmin();
     producer = cluster.getOperatorClient().openProducer();
     absent = cluster.listBrokers().get(2);
+  }
+
+  private void createQueues() {
     cluster.awaitResult(admin.setBalancingEnabled(false));
     List<Queue> allQueues = new ArrayList<>();
     for (int number = 0; number < 16; number++) {
