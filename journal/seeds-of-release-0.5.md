@@ -11,7 +11,7 @@ The fixes changed elections, demotions, the restart rule and merges. Fresh seeds
 | 41012001 to 41014000 | e78615a6 | 41013655: [two empty voters](bugs/missed-part-of-retired-shard.md) |
 | 41014001 to 41020000 | ec937e25 | None |
 
-Only the last 10,000 have the fault that disturbs a merge. Seed 7100456 failed on an unpublished commit: the controller's leader had stalled reads while two of its five voters needed older entries. That is not fixed.
+Only the last 10,000 have the fault that disturbs a merge. Seed 7100456 failed on an unpublished commit: the controller's leader had stalled reads while two of its five voters needed older entries. [A later fix](bugs/leader-waits-for-stalled-log-read.md) covers that case.
 
 ## Gaps
 

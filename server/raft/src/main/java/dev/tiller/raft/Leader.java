@@ -94,6 +94,17 @@ final class Leader {
         || (log.isDiskStalled() && log.getCommitIndex() > log.getDurableIndex());
   }
 
+  /** Returns whether commits wait for a stalled WAL read, and the others could elect a leader. */
+  boolean isBlockedByStalledRead() {
+    if (Arrays.stream(replicators).noneMatch(Replicator::isReadStalled)) {
+      return false;
+    }
+    Membership membership = log.getMembership();
+    Predicate<Replicator> isActive = replicator -> replicator.getProgress().isActive();
+    return !hasQuorum(membership, isActive.and(replicator -> !replicator.isReadStalled()))
+        && countFollowers(membership, isActive).isReached();
+  }
+
   /** Returns whether the voters that accept entries form a quorum. */
   boolean hasReplicatingQuorum() {
     return hasQuorum(log.getMembership(), Replicator::isReplicating);
@@ -353,17 +364,22 @@ final class Leader {
   }
 
   private boolean hasQuorum(Membership membership, Predicate<Replicator> isCounted) {
-    Quorum quorum = new Quorum(membership, local.hasAllCommittedEntries());
+    Quorum quorum = countFollowers(membership, isCounted);
     if (isVoter) {
       quorum.addVoter(local.getId(), local.getVerification());
     }
+    return quorum.isReached();
+  }
+
+  private Quorum countFollowers(Membership membership, Predicate<Replicator> isCounted) {
+    Quorum quorum = new Quorum(membership, local.hasAllCommittedEntries());
     for (Replicator replicator : replicators) {
       FollowerProgress progress = replicator.getProgress();
       if (isCounted.test(replicator) && Memberships.isVoter(membership, progress.getId())) {
         quorum.addVoter(progress.getId(), progress.getVerification());
       }
     }
-    return quorum.isReached();
+    return quorum;
   }
 
   /** A new leader takes every member to be active, although it may never have answered. */

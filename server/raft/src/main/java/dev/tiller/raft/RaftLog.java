@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * what is durable, committed and still in memory. Every unflushed entry is in memory.
  */
 final class RaftLog {
-  /** Election timeouts without a completed flush after which the disk counts as stalled. */
+  /** Election timeouts without a completed flush or read after which the disk counts as stalled. */
   private static final int STALL_TIMEOUT_COUNT = 2;
 
   private final RaftSettings settings;
@@ -23,6 +23,8 @@ final class RaftLog {
   private long termWriteSequence;
   private long flushedWriteSequence;
   private long flushWaitTicks;
+  private long tickCount;
+  private long lastReadTicks;
   private long appendedBytes;
 
   RaftLog(
@@ -109,6 +111,19 @@ final class RaftLog {
     return flushWaitTicks >= (long) STALL_TIMEOUT_COUNT * settings.electionTicks();
   }
 
+  long getTickCount() {
+    return tickCount;
+  }
+
+  /**
+   * Returns whether a read from {@code startTick} counts as stalled. It may take twice as long as
+   * the previous one, or leaders with equally slow disks would replace each other without end.
+   */
+  boolean isReadOverdue(long startTick) {
+    return tickCount - startTick
+        >= Math.max((long) STALL_TIMEOUT_COUNT * settings.electionTicks(), 2 * lastReadTicks);
+  }
+
   void advanceTerm(long term) {
     Invariants.checkOrder("next term", currentTerm + 1, "new term", term);
     currentTerm = term;
@@ -180,6 +195,7 @@ final class RaftLog {
   }
 
   void onTick() {
+    tickCount++;
     cache.unpinOldEntries();
     if (flushedWriteSequence < lastWriteSequence) {
       flushWaitTicks++;
@@ -208,11 +224,15 @@ final class RaftLog {
 
   /** Reads evicted entries from {@code firstIndex}. An empty result asks for a later retry. */
   void readEntries(long firstIndex, long maxIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    long startTick = tickCount;
     host.readEntries(
         firstIndex,
         Math.min(maxIndex, cache.getFirstIndex() - 1),
         maxBytes,
-        entries -> callback.accept(containsEntries(firstIndex, entries) ? entries : List.of()));
+        entries -> {
+          lastReadTicks = tickCount - startTick;
+          callback.accept(containsEntries(firstIndex, entries) ? entries : List.of());
+        });
   }
 
   /** Evicts flushed entries up to {@code unneededIndex}, and more while over the byte limit. */

@@ -37,6 +37,7 @@ final class Replicator {
   private long congestionWindowBytes;
 
   private ReadState readState = ReadState.IDLE;
+  private long readStartTick;
 
   Replicator(LocalReplica local, int followerId) {
     this.local = local;
@@ -58,6 +59,14 @@ final class Replicator {
   /** Returns whether the follower responds and its position is known. */
   boolean isReplicating() {
     return isPipelining && progress.isActive();
+  }
+
+  /** Returns whether the follower's next entries wait for a WAL read that seems to hang. */
+  boolean isReadStalled() {
+    return readState == ReadState.PENDING
+        && nextIndex <= log.getLastIndex()
+        && !log.isCached(nextIndex)
+        && log.isReadOverdue(readStartTick);
   }
 
   void onTick() {
@@ -95,6 +104,7 @@ final class Replicator {
       if (!log.isCached(nextIndex)) {
         if (readState == ReadState.IDLE) {
           readState = ReadState.PENDING;
+          readStartTick = log.getTickCount();
           int readBytes = readSizer.startRead(getWindowBytes() - inflightBytes);
           log.readEntries(nextIndex, log.getLastIndex(), readBytes, this::onEntriesRead);
         }

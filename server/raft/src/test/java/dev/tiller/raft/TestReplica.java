@@ -26,6 +26,7 @@ final class TestReplica implements RaftHost {
   private boolean isRunning;
   private boolean isPaused;
   private boolean isDiskStalled;
+  private long extraReadDelayMs;
   private boolean isFlushScheduled;
 
   TestReplica(TestCluster cluster, int id) {
@@ -94,6 +95,10 @@ final class TestReplica implements RaftHost {
     List<Runnable> inputs = List.copyOf(deferredInputs);
     deferredInputs.clear();
     inputs.forEach(this::runInput);
+  }
+
+  void setExtraReadDelayMs(long delayMs) {
+    extraReadDelayMs = delayMs;
   }
 
   void setDiskStalled(boolean stalled) {
@@ -215,7 +220,7 @@ final class TestReplica implements RaftHost {
       long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
     cluster.countEvent("WAL read");
     scheduleInput(
-        cluster.diskDelayMs.getAsLong(),
+        cluster.diskDelayMs.getAsLong() + extraReadDelayMs,
         () -> callback.accept(disk.readEntries(firstIndex, lastIndex, maxBytes)));
   }
 
