@@ -11,7 +11,13 @@ deleted at their release, although their own shard was healthy and a worker wait
 | Pause the queue's TTLs while any key waits | Under steady load some key always waits, so nothing would expire. |
 | Pause a key's TTLs while a worker waits for its held head | Chosen. It returns exactly the time that the hold has taken. |
 
-**Cost and limits.** One map entry per waiting key of a queue with TTLs. Pauses below a tick are ignored. They are not written, and a leader remembers the last 16,384 keys, so after
-a failover of the destination as well, the TTL again counts from the arrival.
+The first fix kept the pauses in the leader's memory, so the TTL counted from the arrival again after a failover of the destination. From feature level 5, the key's row has their sum.
+A pause is written once it has lasted a tick, marked as open, and again at its end. The next leader ends an open pause at its own start, and its first sweep loads those keys.
+Writing every waiting key at each tick would need no such mark, but an outage can leave hundreds of thousands of keys waiting.
 
-**Tests.** `MessageTtlTest.timeInWhichAWorkerWaitsForAHeldOutputDoesNotCountTowardsItsKeysTtls` and `heldOutputThatExpiredWithoutAWorkerIsNotDelivered`.
+**Cost and limits.** Two map entries per waiting key of a queue with TTLs, and one reference in every key in memory. A pause below a tick is ignored and writes nothing, so a failover in its first
+two ticks can lose it. The time from a new leader's start to the worker's return counts. A leader that fails before it has loaded a key adds its own period to that key's open pause.
+Below level 5, a pause is forgotten when its key leaves memory or the leader changes.
+
+**Tests.** `MessageTtlTest.timeInWhichAWorkerWaitsForAHeldOutputDoesNotCountTowardsItsKeysTtls`, `newLeaderKeepsTheTimeInWhichAWorkerWaitedForAHeldOutput`,
+`pauseOfAHeldOutputEndsWithItsLeaderIfNoWorkerReturns` and `heldOutputThatExpiredWithoutAWorkerIsNotDelivered`.

@@ -239,6 +239,38 @@ class MessageTtlTest {
     assertThat(bodies).containsExactly("audit", "later");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newLeaderKeepsTheTimeInWhichAWorkerWaitedForAHeldOutput(boolean isReleasedBefore) {
+    TestWorker auditor = waitForHeldOutput(3000);
+    auditor.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    cluster.getShard(BILLING).setReachable(isReleasedBefore);
+    cluster.loop.advanceMs(1200);
+
+    cluster.failOver(AUDIT);
+    cluster.getShard(BILLING).setReachable(true);
+
+    TestWorker successor = cluster.subscribeWorker(AUDIT, 1);
+    cluster.loop.advanceMs(3000);
+    assertThat(successor.drainMessages()).containsExactly("audit");
+  }
+
+  @Test
+  void pauseOfAHeldOutputEndsWithItsLeaderIfNoWorkerReturns() {
+    waitForHeldOutput(3000);
+
+    for (int count = 0; count < 3; count++) {
+      cluster.failOver(AUDIT);
+      cluster.loop.advanceMs(1000);
+    }
+    cluster.getShard(BILLING).setReachable(true);
+    TestWorker auditor = cluster.subscribeWorker(AUDIT, 1);
+    cluster.loop.advanceMs(3000);
+
+    assertThat(auditor.drainMessages()).isEmpty();
+    assertThat(cluster.sumStatistic(AUDIT, ShardQueueStats::getExpiredTotal)).isEqualTo(1);
+  }
+
   @Test
   void heldOutputThatExpiredWithoutAWorkerIsNotDelivered() {
     cluster.catalog.editSettings(AUDIT, settings -> settings.setMessageTtlMs(1000));
@@ -405,6 +437,15 @@ class MessageTtlTest {
   }
 
   /** Leaves an output in {@code AUDIT} whose commit waits for the shard of {@code BILLING}. */
+  /** The output has a TTL of 2 s. */
+  private TestWorker waitForHeldOutput(long durationMs) {
+    cluster.catalog.editSettings(AUDIT, settings -> settings.setMessageTtlMs(2000));
+    TestWorker auditor = cluster.subscribeWorker(AUDIT, 1);
+    commitHeldOutput();
+    cluster.loop.advanceMs(durationMs);
+    return auditor;
+  }
+
   private void commitHeldOutput() {
     cluster.sendMessages(DISPATCH, "k", "m");
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);

@@ -266,10 +266,7 @@ public final class RunLoader {
       holds.resumeKeyWhenReleased(
           entry.queue.queueId,
           messages.get(0).attributes().getHold(),
-          () -> {
-            staleMessages.getTtls().resumeTtls(entry);
-            keys.resumeKey(entry);
-          });
+          () -> staleMessages.getTtls().resumeTtls(entry, () -> keys.resumeKey(entry)));
     }
     return null;
   }

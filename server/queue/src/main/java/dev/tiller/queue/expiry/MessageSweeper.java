@@ -92,6 +92,7 @@ public final class MessageSweeper implements ShardComponent {
   public void onTick() {
     startScan();
     ttls.stopRemovedQueueTtls(() -> {});
+    ttls.storeLongPauses();
     Map<Integer, Long> ttlMsByQueue = findShortestTtls();
     lastSweeps
         .entrySet()

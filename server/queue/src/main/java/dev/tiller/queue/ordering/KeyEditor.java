@@ -57,7 +57,7 @@ public final class KeyEditor {
     this.loadSampler = loadSampler;
     recentArrivals = new RecentArrivals(metadata);
     timerRows = new TimerRows(runtime);
-    ttls = new MessageTtls(runtime, metadata, keys.getQueues());
+    ttls = new MessageTtls(runtime, metadata, keys);
     tails = new TailEditor(runtime, metadata, keys, this);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.KeyRow;
+import dev.tiller.queue.rows.TtlPauseRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.MemoryBudget;
 import dev.tiller.queue.runtime.Tables;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
-  static final int BASE_BYTES = 366;
+  static final int BASE_BYTES = 370;
 
   /** The size of a row with a lease, without its key and error. */
   private static final int ROW_OVERHEAD_BYTES = 80;
@@ -56,6 +57,7 @@ public final class KeyEntry {
   boolean hasStuckKeyRow;
   boolean hasTimers;
   String headTimerName = "";
+  TtlPauseRow ttlPause = TtlPauseRow.getDefaultInstance();
 
   /** The first message's row, from its admission until its grant, if memory allows. */
   @Nullable SharedBuffer headRow;
@@ -314,6 +316,7 @@ public final class KeyEntry {
     hasStuckKeyRow = row.getHasStuckKeyRow();
     hasTimers = row.getHasTimers();
     headTimerName = row.getHeadTimerName();
+    ttlPause = row.getTtlPause();
     setHeadTailPosition(row.getHeadTailPosition());
   }
 

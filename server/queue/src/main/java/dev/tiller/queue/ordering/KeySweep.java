@@ -19,8 +19,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * One pass over the key rows of a range. It loads the keys that are leased, in backoff or parked,
- * which starts their timers and dead-letter moves. Other keys, and queues that have only those,
- * stay out of memory.
+ * which starts their timers and dead-letter moves, and ends the pauses of an earlier leader. Other
+ * keys, and queues that have only those, stay out of memory.
  */
 final class KeySweep {
   /** Pauses grow with the read latency, so sweeps yield when a broker's readers are busy. */
@@ -91,6 +91,7 @@ final class KeySweep {
     KeyRow key = RowCodec.parseRow(KeyRow.parser(), row.value());
     return key.hasLease()
         || key.getParked()
+        || key.getTtlPause().getOpen()
         || key.getRetryAtMs() > metadata.getClockMs()
         || (key.getFailedAttempts() > 0 && !key.getHasStuckKeyRow());
   }

@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.KeyRow;
+import dev.tiller.queue.rows.TtlPauseRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
@@ -40,6 +42,7 @@ public final class KeyTable {
   private final KeyTimers timers;
   private final KeyIndex index;
   private final RowEncoder encoder = new RowEncoder();
+  private final long leaderStartTickMs;
   private List<KeyEntry> dirtyEntries = new ArrayList<>();
   private boolean timersResumed;
 
@@ -48,6 +51,7 @@ public final class KeyTable {
     this.runtime = runtime;
     this.metadata = metadata;
     this.listener = listener;
+    leaderStartTickMs = metadata.getRow().getTickClockMs();
     index = new KeyIndex(runtime.random);
     pager = new KeyPager(runtime, metadata, this, listener);
     queues = new QueueTable(runtime, pager::startPaging);
@@ -373,7 +377,10 @@ public final class KeyTable {
     if (entry.messageCount > 0) {
       BufferWriter writer = entry.beginRow(store, Tables.KEY);
       store.beginValue();
-      encoder.writeKeyRow(writer, entry);
+      encoder.writeKeyRow(
+          writer,
+          entry,
+          entry.ttlPause.getDurationMs() > 0 && runtime.catalog.hasFeatureLevel(FeatureLevel.V5));
       if (entry.rowExists) {
         store.endPut();
       } else {
@@ -473,6 +480,12 @@ public final class KeyTable {
       entry.queue.spilledKeyCount.onKeyLoaded(entry);
     }
     if (entry.isStuck() && !entry.hasStuckKeyRow) {
+      markDirty(entry);
+    }
+    TtlPauseRow pause = entry.ttlPause;
+    if (pause.getOpen()) {
+      entry.ttlPause =
+          TtlPauses.addPause(pause, pause.getEndTickMs(), leaderStartTickMs, /* isOpen= */ false);
       markDirty(entry);
     }
     if (entry.lease != null) {

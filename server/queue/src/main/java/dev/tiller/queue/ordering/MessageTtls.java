@@ -3,6 +3,7 @@ package dev.tiller.queue.ordering;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.TtlPauseRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -30,12 +31,12 @@ public final class MessageTtls {
   /** The messages of earlier leaders have lower arrival numbers. */
   private final long leaderStartNumber;
 
-  MessageTtls(ShardRuntime runtime, ShardMetadata metadata, QueueTable queues) {
+  MessageTtls(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys) {
     this.runtime = runtime;
     this.metadata = metadata;
-    this.queues = queues;
+    queues = keys.getQueues();
     leaderStartNumber = metadata.getRow().getNextNumber();
-    pauses = new TtlPauses(runtime.timing.tickMs(), metadata::getPreciseTickClockMs);
+    pauses = new TtlPauses(runtime, metadata, keys);
   }
 
   /** Returns the lower of two TTLs, of which 0 is unlimited. */
@@ -93,9 +94,14 @@ public final class MessageTtls {
     }
   }
 
-  /** Ends {@link #pauseTtls}. */
-  public void resumeTtls(KeyEntry entry) {
-    pauses.endPause(entry);
+  /** Ends {@link #pauseTtls}. The key must stay suspended until {@code onResumed} runs. */
+  public void resumeTtls(KeyEntry entry, Runnable onResumed) {
+    pauses.endPause(entry, onResumed);
+  }
+
+  /** Writes the pauses that a new leader must know. It is called at each tick. */
+  public void storeLongPauses() {
+    pauses.storeLongPauses();
   }
 
   /** Starts the TTL of the messages that were stored before their queue got its current one. */
@@ -156,7 +162,7 @@ public final class MessageTtls {
 
   /** Reports that the last message of a key has left. */
   void onKeyEmptied(KeyEntry entry) {
-    pauses.removePauses(entry);
+    entry.ttlPause = TtlPauseRow.getDefaultInstance();
   }
 
   private void stopQueueTtl(QueueState queue) {

@@ -31,7 +31,7 @@ final class RowEncoder {
   private String lastText = "";
   private byte[] lastTextBytes = {};
 
-  void writeKeyRow(BufferWriter writer, KeyEntry entry) {
+  void writeKeyRow(BufferWriter writer, KeyEntry entry, boolean includesPause) {
     writeUnsigned(KeyRow.HEAD_SEQUENCE_FIELD_NUMBER, entry.headSequence);
     writeUnsigned(KeyRow.MESSAGE_COUNT_FIELD_NUMBER, entry.messageCount);
     writeFlag(KeyRow.UNKEYED_FIELD_NUMBER, entry.unkeyed);
@@ -55,6 +55,9 @@ final class RowEncoder {
     writeFlag(KeyRow.HAS_TIMERS_FIELD_NUMBER, entry.hasTimers);
     writeText(KeyRow.HEAD_TIMER_NAME_FIELD_NUMBER, entry.headTimerName);
     writeUnsigned(KeyRow.HEAD_TAIL_POSITION_FIELD_NUMBER, entry.getHeadTailPosition());
+    if (includesPause) {
+      writeBytes(KeyRow.TTL_PAUSE_FIELD_NUMBER, entry.ttlPause.toByteArray());
+    }
     flushRow(writer);
   }
 

@@ -1,67 +1,113 @@
 package dev.tiller.queue.ordering;
 
-import dev.tiller.shard.RowKey;
+import dev.tiller.queue.rows.TtlPauseRow;
+import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.Set;
 
 /**
  * The times in which keys had a worker, but waited for the commit that sent their first message.
- * They do not count towards TTLs. Like the release of a hold, a pause is never written.
+ * They do not count towards TTLs. A pause of under a tick, which every commit to several shards
+ * has, is ignored. A longer one changes the key's row twice: after that tick, and at its end.
  */
 final class TtlPauses {
-  private static final int MAX_ENDED_PAUSES = 1 << 14;
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
 
-  /** The sum of a key's ended pauses, and the end of the last one. */
-  private record EndedPause(long durationMs, long endTickMs) {}
-
-  private final long minDurationMs;
-  private final LongSupplier tickClock;
-
-  /** These keys are suspended, and so stay in memory. */
+  /** Since when each key has waited, beyond the time in its row. These keys are suspended. */
   private final Map<KeyEntry, Long> startTickMsByEntry = new HashMap<>();
 
-  private final Map<RowKey, EndedPause> endedPauses = new LinkedHashMap<>();
+  /** Those whose row does not yet have the pause, oldest first. */
+  private final Set<KeyEntry> unstoredEntries = new LinkedHashSet<>();
 
-  /** Pauses below {@code minDurationMs}, which every commit to several shards has, are ignored. */
-  TtlPauses(long minDurationMs, LongSupplier tickClock) {
-    this.minDurationMs = minDurationMs;
-    this.tickClock = tickClock;
+  private boolean isAwaitingBatch;
+
+  TtlPauses(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.keys = keys;
+  }
+
+  /** Returns {@code pause} plus the time from {@code startTickMs} to {@code endTickMs}. */
+  static TtlPauseRow addPause(TtlPauseRow pause, long startTickMs, long endTickMs, boolean isOpen) {
+    return TtlPauseRow.newBuilder()
+        .setDurationMs(pause.getDurationMs() + Math.max(0, endTickMs - startTickMs))
+        .setEndTickMs(Math.max(startTickMs, endTickMs))
+        .setOpen(isOpen)
+        .build();
   }
 
   void startPause(KeyEntry entry) {
-    startTickMsByEntry.put(entry, tickClock.getAsLong());
+    startTickMsByEntry.put(entry, metadata.getPreciseTickClockMs());
+    unstoredEntries.add(entry);
   }
 
-  void endPause(KeyEntry entry) {
-    Long startTickMs = startTickMsByEntry.isEmpty() ? null : startTickMsByEntry.remove(entry);
-    if (startTickMs == null || tickClock.getAsLong() - startTickMs < minDurationMs) {
-      return;
-    }
-    long nowMs = tickClock.getAsLong();
-    RowKey key = entry.getRowKey();
-    EndedPause previous = endedPauses.remove(key);
-    long previousMs = previous == null ? 0 : previous.durationMs();
-    endedPauses.put(key, new EndedPause(previousMs + nowMs - startTickMs, nowMs));
-    if (endedPauses.size() > MAX_ENDED_PAUSES) {
-      endedPauses.remove(endedPauses.keySet().iterator().next());
+  /** Ends the pause of a suspended key, if it has one, and then runs {@code onEnded}. */
+  void endPause(KeyEntry entry, Runnable onEnded) {
+    if (startTickMsByEntry.isEmpty() || !startTickMsByEntry.containsKey(entry)) {
+      onEnded.run();
+    } else if (unstoredEntries.remove(entry) && !hasLastedOneTick(entry)) {
+      startTickMsByEntry.remove(entry);
+      onEnded.run();
+    } else {
+      new DependentTask(runtime.batchGate)
+          .start(
+              () -> {
+                storePause(entry, /* isOpen= */ false);
+                startTickMsByEntry.remove(entry);
+                onEnded.run();
+              });
     }
   }
 
-  /** Forgets the pauses of a key whose last message has left. */
-  void removePauses(KeyEntry entry) {
-    if (!endedPauses.isEmpty()) {
-      endedPauses.remove(entry.getRowKey());
+  /** Writes the pauses that have lasted for a tick, so that a new leader counts them. */
+  void storeLongPauses() {
+    while (!isAwaitingBatch && !unstoredEntries.isEmpty()) {
+      KeyEntry entry = unstoredEntries.iterator().next();
+      if (!hasLastedOneTick(entry)) {
+        return;
+      }
+      if (runtime.store.isBatchFull()) {
+        isAwaitingBatch = true;
+        runtime.batchGate.awaitRoom(this::onBatchOpened);
+      } else {
+        unstoredEntries.remove(entry);
+        storePause(entry, /* isOpen= */ true);
+      }
     }
   }
 
   /** Returns a lower bound on the time since {@code startTickMs} in which a key was not paused. */
   long computeAgeMs(KeyEntry entry, long startTickMs) {
-    long endTickMs = startTickMsByEntry.getOrDefault(entry, tickClock.getAsLong());
-    EndedPause pause = endedPauses.isEmpty() ? null : endedPauses.get(entry.getRowKey());
-    long pausedMs =
-        pause == null ? 0 : Math.min(pause.durationMs(), pause.endTickMs() - startTickMs);
+    long endTickMs = startTickMsByEntry.getOrDefault(entry, metadata.getPreciseTickClockMs());
+    TtlPauseRow pause = entry.ttlPause;
+    long pausedMs = Math.min(pause.getDurationMs(), pause.getEndTickMs() - startTickMs);
     return Math.max(0, endTickMs - startTickMs - Math.max(0, pausedMs));
+  }
+
+  private void onBatchOpened() {
+    isAwaitingBatch = false;
+    storeLongPauses();
+  }
+
+  private boolean hasLastedOneTick(KeyEntry entry) {
+    long nowMs = metadata.getPreciseTickClockMs();
+    return nowMs - startTickMsByEntry.getOrDefault(entry, nowMs) >= runtime.timing.tickMs();
+  }
+
+  private void storePause(KeyEntry entry, boolean isOpen) {
+    long nowMs = metadata.getPreciseTickClockMs();
+    long startTickMs = startTickMsByEntry.getOrDefault(entry, nowMs);
+    startTickMsByEntry.put(entry, nowMs);
+    // A purge or a deletion may have emptied the key.
+    if (entry.messageCount > 0) {
+      entry.ttlPause = addPause(entry.ttlPause, startTickMs, nowMs, isOpen);
+      keys.markDirty(entry);
+    }
   }
 }

@@ -28,7 +28,8 @@ class RowEncoderTest {
           new KeyEntry(0, new byte[1], 1, new QueueState(0, new KeyRange(0, 1), () -> 0));
       entry.applyRow(expected.build());
 
-      ByteString value = encodeRow(writer -> encoder.writeKeyRow(writer, entry));
+      ByteString value =
+          encodeRow(writer -> encoder.writeKeyRow(writer, entry, expected.hasTtlPause()));
 
       assertThat(KeyRow.parseFrom(value)).isEqualTo(expected.build());
     }
