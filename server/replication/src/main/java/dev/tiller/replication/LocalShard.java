@@ -388,6 +388,10 @@ final class LocalShard implements SnapshotReceiver.Target {
     LOG.warn("Discarded the damaged replica of shard {}; a healthy quorum has its data", shardId);
   }
 
+  @Nullable ShardCheckpoint findIncomingCheckpoint() {
+    return snapshotReceiver.findIncomingCheckpoint();
+  }
+
   boolean isRetiredWithoutRows() {
     return !hasRows() && (isRetired || host.isRetiredShard.test(shardId));
   }

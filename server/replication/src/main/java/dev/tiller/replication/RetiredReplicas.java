@@ -1,5 +1,7 @@
 package dev.tiller.replication;
 
+import dev.tiller.replication.format.ShardCheckpoint;
+import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.ReplicaManager;
 import java.util.List;
@@ -11,9 +13,9 @@ final class RetiredReplicas {
   private RetiredReplicas() {}
 
   /**
-   * Visits all loops. A replica that lies inside {@code range} and has a lower range version is
-   * retired. One that reaches beyond it has missed a split, and is left to the controller's
-   * command, which names its living parts.
+   * Visits all loops. A replica or unfinished snapshot that lies inside {@code range} and has a
+   * lower range version is retired. One that reaches beyond it has missed a split, and is left to
+   * the controller's command, which names its living parts.
    *
    * @see HostLoops#removeRetiredReplicas
    */
@@ -32,19 +34,26 @@ final class RetiredReplicas {
   private static boolean removeFromLoop(
       ReplicaLoop loop, int ownerId, KeyRange range, long rangeVersion) {
     boolean hasNewerReplica = false;
-    for (Replica replica : loop.shards.listReplicas()) {
-      KeyRange heldRange = replica.rows.getRange();
-      if (replica.shard.shardId == ownerId
-          || !replica.rows.isPresent()
-          || !range.contains(heldRange.start())) {
+    for (LocalShard shard : loop.shards.listShards()) {
+      Replica replica = shard.getReplica();
+      ShardCheckpoint incoming = shard.findIncomingCheckpoint();
+      if (replica == null
+          || shard.shardId == ownerId
+          || (incoming == null && !replica.rows.isPresent())) {
         continue;
       }
-      if (replica.rows.getRangeVersion() >= rangeVersion) {
-        hasNewerReplica = true;
+      KeyRange heldRange =
+          incoming == null ? replica.rows.getRange() : Records.toKeyRange(incoming.getRange());
+      long heldVersion =
+          incoming == null ? replica.rows.getRangeVersion() : incoming.getRangeVersion();
+      if (!range.contains(heldRange.start())) {
+        continue;
+      }
+      if (heldVersion >= rangeVersion) {
+        // A snapshot may yet be aborted, which frees the range.
+        hasNewerReplica |= incoming == null;
       } else if (heldRange.end() <= range.end()) {
-        loop.shards
-            .getOrAddShard(replica.shard.shardId)
-            .removeReplica(ReplicaManager.RETIRED_INDEX, Map.of());
+        shard.removeReplica(ReplicaManager.RETIRED_INDEX, Map.of());
       }
     }
     return hasNewerReplica;

@@ -135,6 +135,11 @@ final class SnapshotReceiver {
     }
   }
 
+  /** Returns the offered state of the transfer in progress, whose range is reserved, or null. */
+  @Nullable ShardCheckpoint findIncomingCheckpoint() {
+    return transfer == null ? null : transfer.offer.getCheckpoint();
+  }
+
   /** Ends the transfer in progress, if any, and deletes what it has written. */
   void abortTransfer() {
     if (transfer == null) {

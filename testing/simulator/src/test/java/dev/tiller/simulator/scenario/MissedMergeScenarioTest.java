@@ -9,17 +9,22 @@ import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -74,6 +79,33 @@ class MissedMergeScenarioTest {
 
     new ReplicaInspector(cluster).awaitEqualReplicas();
     sendMessages(queues.get(2), 1);
+  }
+
+  /** The snapshot's sender is deleted, and the receiver would wait 5 s for its next chunk. */
+  @Test
+  void unfinishedSnapshotOfARetiredShardDoesNotDelayTheMerge() {
+    Map<String, String> settings = new HashMap<>(SHORT_LOG_SETTINGS);
+    settings.put("replication.snapshots.bytes-per-second", "5000");
+    settings.put("replication.snapshots.chunk-bytes", "256");
+    settings.put("replication.snapshots.max-transfer-count", "4");
+    startCluster(settings);
+    createQueues();
+    Queue queue = queues.get(3);
+    splitAt(queue.startKey() + 1);
+    int partId = findShard(queue.startKey() + 1).shardId();
+    absent.crashProcess(false);
+    sendMessages(queue, 400);
+    cluster.awaitResult(producer.closeAsync(Duration.ofSeconds(1)));
+    scheduler.runForMs(3000);
+    absent.startProcess();
+    scheduler.runForMs(5000);
+    assertThat(listLocalRoutes()).noneMatch(route -> route.getShardId() == partId);
+    delayHeartbeatsAfterAbsorption();
+
+    deleteAndAwaitMerge(queue);
+    scheduler.runForMs(1000);
+
+    assertThat(listLocalRoutes()).anyMatch(route -> route.getEndKey() == RouteKeys.END_KEY);
   }
 
   @Test
@@ -148,6 +180,26 @@ class MissedMergeScenarioTest {
     allQueues.sort(Comparator.comparingLong(Queue::startKey));
     queues = allQueues.subList(allQueues.size() - 4, allQueues.size());
     assertThat(findShard(queues.get(0).startKey()).endKey()).isEqualTo(RouteKeys.END_KEY);
+  }
+
+  /** The reply to a heartbeat from before the merge would remove the retired shard. */
+  private void delayHeartbeatsAfterAbsorption() {
+    AtomicBoolean hasAbsorption = new AtomicBoolean();
+    cluster
+        .getNetwork()
+        .setRequestDelayFunction(
+            body -> {
+              Request request = ProtobufRequest.unwrapRequest(body);
+              if (request.getTransfer().hasAbsorbShards()) {
+                // A heartbeat that already waits at the controller ends first.
+                return hasAbsorption.getAndSet(true) ? 0 : 700;
+              }
+              return hasAbsorption.get() && request.getController().hasInternal() ? 2500 : 0;
+            });
+  }
+
+  private List<ShardRoute> listLocalRoutes() {
+    return absent.findBroker().getReplicaHost().listRoutes();
   }
 
   private void setAbsentBrokerIsolated(long durationMs) {
