@@ -13,6 +13,15 @@ The fixes changed elections, demotions, the restart rule and merges. Fresh seeds
 
 Only the last 10,000 have the fault that disturbs a merge. Seed 7100456 failed on an unpublished commit: the controller's leader had stalled reads while two of its five voters needed older entries. [A later fix](bugs/leader-waits-for-stalled-log-read.md) covers that case.
 
+Four more seeds failed on a2c8080b:
+
+| Seed | Cause |
+|---|---|
+| 42006251 | [A snapshot of a retired shard](bugs/snapshot-of-retired-shard-blocks-merge.md) |
+| 42006841 | The known wait for a lagging replica. A lasting partition cut off one follower while the other was 170 entries behind. With a send delay of 60 ms and at most 1 KiB in flight, it caught up steadily at about 30 entries per second. The check for stalls allows 3 s, and was not changed. |
+| 42007984 | [A drain that crossed a backup's cut](bugs/merge-drain-crosses-backup-cut.md) |
+| 42011663 | [A leader with a stalled log read](bugs/leader-waits-for-stalled-log-read.md) |
+
 ## Gaps
 
 - The simulator missed two halts of leaders that a model tester found, probably because no seed fills the budget for a topic's copies.

@@ -18,3 +18,4 @@ Both followers lacked entries that it had only on disk, so nothing committed for
 **Cost.** One pass over the followers at each tick. Stepping down is safe at any time, and no message changes.
 
 **Tests.** `LogReadTest.leaderWhoseReadsHangIsReplacedIfItsQuorumNeedsThem`, which has five voters like seed 7100456; `leadersWithEquallySlowReadsDoNotKeepReplacingEachOther` and `leaderWithAStalledReadStaysIfNoElectionWouldHelp`.
+`StorageHangDetectorTest.leaderThatCannotReadItsUncommittedEntriesStepsDown` expected the stall to last 9 s, and now requires a new leader after 4.5 s instead of 14.

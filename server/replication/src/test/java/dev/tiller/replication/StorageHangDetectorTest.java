@@ -8,7 +8,6 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
-import dev.tiller.shard.replica.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 
 class StorageHangDetectorTest {
@@ -42,9 +41,9 @@ class StorageHangDetectorTest {
     cluster.advanceMs(150);
     leader.isIsolated = false;
 
-    cluster.advanceMs(9000);
-    assertThat(leader.listReplicas().get(0).stall()).isEqualTo(ReplicaStatus.Stall.COMMIT);
-    cluster.advanceMs(5000);
+    cluster.advanceMs(500);
+    assertThat(leader.listReplicas().get(0).leaderId()).isEqualTo(leader.id);
+    cluster.advanceMs(4000);
 
     assertThat(leader.listReplicas().get(0).leaderId()).isIn(2, 3);
   }
