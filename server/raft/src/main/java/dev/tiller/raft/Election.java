@@ -147,8 +147,16 @@ final class Election {
     return position.isBefore(latestCandidatePosition) ? latestCandidatePosition : position;
   }
 
-  void expireTimerAtNextTick() {
-    timerStartTick = currentTick - timeoutTicks;
+  /** Schedules the next campaign of a leader that could not commit. */
+  void onSteppedDown(boolean isReadStalled) {
+    if (isReadStalled) {
+      // Its log is the longest, so it would win again.
+      suspendCampaigns();
+    } else {
+      // The pre-vote tells the followers that still hear this replica that it no longer leads.
+      // It waits for a tick, since a heartbeat that arrived after it would undo that.
+      timerStartTick = currentTick - timeoutTicks;
+    }
   }
 
   /** Starts no campaign until every other voter has had time for one. */

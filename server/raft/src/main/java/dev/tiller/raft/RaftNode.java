@@ -93,15 +93,10 @@ public final class RaftNode {
     applyCursor.onTick();
     if (leader != null) {
       leader.onTick();
-      if (leader.shouldStepDown()) {
+      boolean isReadStalled = leader.isBlockedByStalledRead();
+      if (isReadStalled || leader.shouldStepDown()) {
         becomeFollower();
-        // The pre-vote tells the followers that still hear this replica that it no longer leads.
-        // It waits for a tick, since a heartbeat that arrived after it would undo that.
-        election.expireTimerAtNextTick();
-      } else if (leader.isBlockedByStalledRead()) {
-        becomeFollower();
-        // Its log is the longest, so it would win again.
-        election.suspendCampaigns();
+        election.onSteppedDown(isReadStalled);
       }
     } else if (election.advanceTimer()) {
       follower.forgetLeader();
