@@ -3,6 +3,7 @@ package dev.tiller.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
@@ -24,6 +25,7 @@ import dev.tiller.protocol.wire.Ping;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
@@ -42,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * What a retired shard leaves behind. Its range has a producer name and the ID of a later queue.
@@ -234,6 +237,20 @@ class MergeScenarioTest {
     String queue = createQueueInRetiredRange();
     cluster.awaitResult(producer.send(createMessage(queue, 0)));
     assertThat(receive(queue)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A broker never deletes the tombstone of a replica",
+      withExceptions = AssertionFailedError.class)
+  void retiredShardLeavesNoRecordOnItsBrokers() {
+    ByteString key = MetadataKind.HARD_STATE.createKey(findShard().shardId());
+    deleteAndAwaitMerge();
+
+    scheduler.runForMs(60_000);
+
+    assertThat(cluster.listBrokers().get(0).getDisk().getStore().multiGet(List.of(key)).get(0))
+        .isNull();
   }
 
   @Test

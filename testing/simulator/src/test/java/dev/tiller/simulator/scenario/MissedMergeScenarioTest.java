@@ -2,6 +2,7 @@ package dev.tiller.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.client.Message;
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.AdminClient;
@@ -16,6 +17,8 @@ import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.storage.checkpoint.CheckpointStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -64,6 +67,32 @@ class MissedMergeScenarioTest {
     absent.crashProcess(false);
     createQueues();
     missMergeAndLoseSecondDisk();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A directory of release 0.4 gets its origin only after the splits that it has missed",
+      withExceptions = AssertionError.class)
+  void brokerThatIsUpgradedAfterItMissedAMergeIsNoLostDisk() {
+    startCluster(SHORT_LOG_SETTINGS);
+    createQueues();
+    absent.crashProcess(false);
+    deleteDiskOrigin();
+    missMergeAndLoseSecondDisk();
+  }
+
+  /** The store has two copies of each local record. */
+  private void deleteDiskOrigin() {
+    CheckpointStore store = absent.getDisk().getStore();
+    CheckpointBatch batch = new CheckpointBatch();
+    store
+        .scan(ByteString.EMPTY, ByteString.fromHex("ff"), Integer.MAX_VALUE, Long.MAX_VALUE)
+        .rows()
+        .stream()
+        .filter(row -> row.key().toStringUtf8().contains("disk-origin/"))
+        .forEach(row -> batch.delete(row.key()));
+    store.write(batch);
+    store.flush();
   }
 
   private void missMergeAndLoseSecondDisk() {

@@ -17,10 +17,14 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QuotaInfo;
 import dev.tiller.client.admin.QuotaLimits;
+import dev.tiller.protocol.packed.ProtobufRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class QuotaScenarioTest {
   private static final int BODY_BYTES = 2000;
@@ -170,6 +174,27 @@ class QuotaScenarioTest {
     setQuota(pipeline, "team.", new QuotaLimits(1L << 30, null, null));
 
     assertThat(sendMessage(pipeline, "team.b", KEY)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Shards learn of each other's usage only from the controller",
+      withExceptions = AssertionFailedError.class)
+  void shardsShareTheByteLimitWithoutTheController() {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    pipeline.awaitResult(pipeline.getAdmin().createQueue("team.a", QueueOptions.DEFAULT));
+    pipeline.awaitResult(pipeline.getAdmin().createQueue("team.b", QueueOptions.DEFAULT));
+    setQuota(pipeline, "team.", BYTE_LIMIT);
+    pipeline.runForMs(MEASUREMENT_MS);
+    pipeline
+        .getNetwork()
+        .setRequestDelayFunction(
+            body -> ProtobufRequest.unwrapRequest(body).hasController() ? 600_000 : 0);
+
+    fillQueue(pipeline, "team.a");
+    pipeline.runForMs(3 * MEASUREMENT_MS);
+
+    assertThat(fillQueue(pipeline, "team.b")).isZero();
   }
 
   @ScenarioTest
