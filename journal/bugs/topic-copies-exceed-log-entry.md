@@ -13,4 +13,7 @@
 
 **Cost.** Such a request starts a tail in each of its queues, which delivers runs of one until it has drained.
 
-**Test.** `TopicTest.manyCopiesRewriteNoRowsOfKeysWithLongErrors`.
+A model tester had also read that a transfer could come near the limit. The first fix missed a transfer whose keys were all in memory, because `TransferReceiver` checked its records one by one.
+It now asks for the whole transfer, as sends and commits do.
+
+**Tests.** `TopicTest.manyCopiesRewriteNoRowsOfKeysWithLongErrors`, `BatchSizeTest.transferToManyKeysInMemoryRewritesNoRowsWithLongErrors`.

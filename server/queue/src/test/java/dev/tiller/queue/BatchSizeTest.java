@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LogCatalogVersion;
+import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.PurgeQueue;
@@ -21,6 +22,7 @@ import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.Tables;
@@ -46,6 +48,37 @@ class BatchSizeTest {
   @BeforeEach
   void limitBatches() {
     cluster.shards.forEach(shard -> shard.store.setMaxBatchBytes(MAX_BATCH_BYTES));
+  }
+
+  @Test
+  void transferToManyKeysInMemoryRewritesNoRowsWithLongErrors() {
+    TestCluster large = new TestCluster(QueueServiceSettings.DEFAULT.sizes(), 1 << 30);
+    List<String> prefixes = List.of("a", "b");
+    int keyCount = 5100;
+    Nack.Builder nack = Nack.newBuilder().setAction(Nack.Action.PARK).setError("e".repeat(1024));
+    TestWorker worker = large.subscribeWorker(BILLING, 2 * keyCount);
+    prefixes.forEach(prefix -> large.sendToKeys(BILLING, prefix, keyCount, 0));
+    worker.takeGrants().forEach(grant -> worker.nack(grant, nack));
+    TestShard shard = large.getShard(BILLING);
+    shard.setReachable(false);
+    for (String prefix : prefixes) {
+      large
+          .openProducer(DISPATCH)
+          .send(
+              1,
+              IntStream.range(0, keyCount)
+                  .mapToObj(index -> createMessage(BILLING, prefix + index, ""))
+                  .toArray(OutgoingMessage[]::new));
+    }
+    shard.store.setMaxBatchBytes(1 << 20);
+    shard.store.takeLargestBatchBytes();
+
+    shard.setReachable(true);
+    large.loop.advanceMs(3000);
+
+    assertThat(shard.store.takeLargestBatchBytes()).isLessThan(2 << 20);
+    assertThat(large.sumStatistic(BILLING, ShardQueueStats::getStoredTotal))
+        .isEqualTo(4 * keyCount);
   }
 
   @Test

@@ -81,7 +81,7 @@ public final class MessageWriter {
   }
 
   /** Returns whether the current task can store {@code message} without {@link #pinKeys}. */
-  public boolean canStoreNow(MessageView message) {
+  private boolean canStoreNow(MessageView message) {
     // A delayed message does not change its key, whose release could then evict it. The next
     // message
     // of that queue would need a read.

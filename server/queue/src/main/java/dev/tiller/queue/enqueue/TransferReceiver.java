@@ -1,5 +1,6 @@
 package dev.tiller.queue.enqueue;
 
+import com.google.common.collect.Lists;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
@@ -129,12 +130,11 @@ public final class TransferReceiver {
 
   private boolean canStoreNow(List<RecordView> records) {
     for (int index = 0; index < records.size(); index++) {
-      MessageView message = records.get(index).message();
-      if (!writer.canStoreNow(message) || isQueueDeleted(message)) {
+      if (isQueueDeleted(records.get(index).message())) {
         return false;
       }
     }
-    return true;
+    return writer.canStoreNow(Lists.transform(records, RecordView::message));
   }
 
   private void executeAfterReads(
