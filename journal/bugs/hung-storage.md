@@ -33,7 +33,11 @@ Another model tester found that the halted process stayed, with its ports open, 
 | The whole `/safe-to-stop` check | It requires the broker's own replicas to be complete, which a hung store prevents. |
 
 **Limits.** A disk on which two consecutive syncs take over 30 s counts as hung. A hung read beside others that complete only moves leaderships, and only if a leader waits for it.
-A broker that cannot halt stays degraded. If all stores hang, a broker whose checkpoint comes over 20 s before those of its peers still halts; they then stay.
+A broker that cannot halt stays degraded.
+
+A model tester blocked all stores at once. The broker whose checkpoint came over 20 s before the others' halted, because a store without work never counts as hung. From feature level 5, a broker
+that has hung for 10 s has its peers write one record, which costs each a flush. Peers whose reads would hang, but that read nothing, still count as healthy.
+The test is `HungStorageScenarioTest.noBrokerHaltsIfAllStoresHangBeforeTheOthersNextWrite`.
 
 **Cost.** One thread per broker, two atomic increments per batch of reads, and a query of RocksDB's counters per tick while the writer is busy.
 

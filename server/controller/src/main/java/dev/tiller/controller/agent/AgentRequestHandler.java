@@ -1,11 +1,13 @@
 package dev.tiller.controller.agent;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.wire.GetIncarnation;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.controller.wire.ListReplicas;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
@@ -51,6 +53,7 @@ final class AgentRequestHandler {
   private final BackupCoordinator backups;
   private final CutUploader uploader;
   private final long incarnation;
+  private boolean isProbingStore;
 
   AgentRequestHandler(
       AgentContext context,
@@ -172,7 +175,7 @@ final class AgentRequestHandler {
       case FETCH_METADATA ->
           sendInternalResponse(
               call, response.setMetadataPage(synchronizer.serveFetch(request.getFetchMetadata())));
-      case LIST_REPLICAS -> sendReplicaList(call);
+      case LIST_REPLICAS -> sendReplicaList(call, request.getListReplicas());
       case GET_INCARNATION -> sendIncarnation(call, request.getGetIncarnation());
       case PREPARE_BOOTSTRAP ->
           sendInternalResponse(
@@ -192,7 +195,14 @@ final class AgentRequestHandler {
     }
   }
 
-  private void sendReplicaList(Call call) {
+  private void sendReplicaList(Call call, ListReplicas request) {
+    if (request.getProbesStore() && !isProbingStore) {
+      isProbingStore = true;
+      AgentEnvironment environment = context.environment();
+      environment.runWhenComplete(
+          environment.localRecords().putRecord("store-probe", ByteString.EMPTY),
+          unused -> isProbingStore = false);
+    }
     localView.pollReplicas(
         reports -> {
           InternalResponse.Builder response = InternalResponse.newBuilder();

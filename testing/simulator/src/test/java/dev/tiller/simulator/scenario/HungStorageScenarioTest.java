@@ -4,15 +4,27 @@ import static dev.tiller.simulator.scenario.Pipeline.INPUT;
 import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Brokers whose checkpoint store or reads hang while their logs work. */
 class HungStorageScenarioTest {
   private static final int HANG_MS = 100_000;
+
+  static Stream<Pipeline> createClustersWithRareCheckpoints() {
+    return Pipeline.createConfiguredPipelines(
+        Map.of(
+            "replication.checkpoints.interval-ms", "120000",
+            "replication.checkpoints.wal-bytes", "10000000",
+            "replication.scrub.interval-ms", "600000"));
+  }
 
   @ScenarioTest
   void brokerWithAHungStoreIsReportedAndThenHalts(Pipeline pipeline) {
@@ -29,6 +41,21 @@ class HungStorageScenarioTest {
     pipeline.listBrokers().forEach(broker -> broker.stallStore(HANG_MS));
 
     verifyNoHalt(pipeline, pipeline.listBrokers());
+  }
+
+  @ParameterizedTest
+  @MethodSource("createClustersWithRareCheckpoints")
+  @SuppressWarnings("FutureReturnValueIgnored") // The write hangs.
+  void noBrokerHaltsIfAllStoresHangBeforeTheOthersNextWrite(Pipeline pipeline) {
+    pipeline.runForMs(10_000);
+    pipeline.listBrokers().forEach(broker -> broker.stallStore(HANG_MS));
+    SimulatedBroker first = pipeline.listBrokers().get(0);
+
+    first.findBroker().getReplicaHost().getLocalRecords().putRecord("test", ByteString.EMPTY);
+    pipeline.runForMs(50_000);
+
+    assertThat(pipeline.listBrokers()).allMatch(broker -> broker.getHangHaltCount() == 0);
+    assertThat(getHangMs(first)).isGreaterThan(40_000);
   }
 
   @ScenarioTest
