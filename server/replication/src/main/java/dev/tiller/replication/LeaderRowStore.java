@@ -286,7 +286,8 @@ final class LeaderRowStore extends AbstractRowStore {
 
   @Override
   public double getWriteDelayMs() {
-    return writeDelaySource.getAsDouble();
+    // After a migration, the replica belongs to another thread than its stopped service.
+    return isStopped ? 0 : writeDelaySource.getAsDouble();
   }
 
   @Override
