@@ -21,3 +21,10 @@ process was expected to fail, and a run of luck with the lock would have made it
 | The child takes over in time | On a stopped clock, it is told to renew each lease at half its duration. |
 
 A wider range was rejected, since 38 handlers had started in the same time without any probe. The client is unchanged.
+
+## The other tests
+
+- The Python and TypeScript suites ran three at a time on one core, and were stopped at random for up to 1.6 s. A few tests that allowed only 1 s now stop the client's clock or lengthen its delay.
+- `system-tests` ran 32 classes at once on 32 cores, with about three brokers each, and 18 tests missed timeouts at a load average of 260. It now runs 10.
+- `OutageFloodTest` is unchanged. It passed on four cores beside two busy loops, and failed twice beside eight. In the run whose logs were kept, the host withheld about 85% of the
+  brokers' cores, and the controller's shard kept changing its leader, with its third replica paused, until the flood ended. No other class of its module runs beside it.
