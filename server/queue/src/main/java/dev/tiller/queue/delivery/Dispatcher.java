@@ -3,6 +3,7 @@ package dev.tiller.queue.delivery;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -254,6 +255,10 @@ final class Dispatcher {
   private void startGrant(Attachment attachment) {
     Subscription subscription = attachment.subscription;
     QueueState queue = attachment.subscribers.queue;
+    runtime.flows.recordGrantDelay(
+        attachment.subscribers.backlogStartMs == WaitSampler.NOT_WAITING
+            ? 0
+            : new QueueBacklog(runtime, loader, attachment.subscribers).computeGrantDelayMs());
     IsolatedAttempts isolation = leases.getIsolatedAttempts();
     KeyEntry entry =
         isolation.hasClaim(queue)

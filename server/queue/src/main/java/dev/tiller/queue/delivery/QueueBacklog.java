@@ -21,8 +21,7 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
       return false;
     }
     return subscribers.availableAttachments.isEmpty()
-        ? runtime.flows.isLeaseDelayedByBroker(
-            subscribers.queue.leaseDuration.getDurationNanos(runtime.loop))
+        ? isLeaseDelayedByBroker()
         : subscribers.awaitingTurn || !loader.canStartLoad(subscribers);
   }
 
@@ -30,6 +29,31 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
   public boolean isStanding() {
     return subscribers.queue.hasTail()
         && subscribers.queue.getTailAgeMs(runtime.loop.getWallClockMs()) >= STANDING_TAIL_AGE_MS;
+  }
+
+  /**
+   * Returns how long the oldest ready key has waited, or 0 if its workers are slow or its backlog
+   * is standing.
+   */
+  long computeGrantDelayMs() {
+    if (isYoung()) {
+      return 0;
+    }
+    long delayMs =
+        Math.min(
+            runtime.loop.getMonotonicMs() - subscribers.backlogStartMs,
+            runtime.loop.getWallClockMs() - subscribers.queue.getOldestStoredAtMs());
+    return delayMs > 0
+            && delayMs < STANDING_TAIL_AGE_MS
+            && !isStanding()
+            && isLeaseDelayedByBroker()
+        ? delayMs
+        : 0;
+  }
+
+  private boolean isLeaseDelayedByBroker() {
+    return runtime.flows.isLeaseDelayedByBroker(
+        subscribers.queue.leaseDuration.getDurationNanos(runtime.loop));
   }
 
   private boolean isYoung() {

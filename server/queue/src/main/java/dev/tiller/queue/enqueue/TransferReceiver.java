@@ -270,6 +270,7 @@ public final class TransferReceiver {
         reportIfRefusing(message.routeKey(), header.sourceStartKey(), response);
       }
     }
+    runtime.flows.reportBacklogDelay(response);
     writer.forwardMessages(null);
     sources.advanceWatermark(source, header, lastPosition);
     return Response.newBuilder().setTransfer(response);

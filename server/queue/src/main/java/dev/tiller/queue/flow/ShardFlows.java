@@ -26,17 +26,38 @@ public final class ShardFlows {
   /** From this delay, writes wait for each other rather than for one sync. */
   private static final int CONGESTED_WRITE_DELAY_MS = 15;
 
+  /** A message waits for one grant but for several writes, so that wait counts less. */
+  private static final double BACKLOG_DELAY_WEIGHT = 0.5;
+
+  /** Bounds the effect of a few slow queues or shards on a mean. */
+  private static final long MAX_GRANT_DELAY_MS = 600;
+
+  /** Below 1, so that a delay does not sustain itself in a cycle of queues. */
+  private static final double DOWNSTREAM_FACTOR = 0.8;
+
+  /** Arrivals can sustain a backlog, which must not stop the sends beside it. */
+  private static final double MAX_BACKLOG_DELAY_MS = 170;
+
   private final ShardContext context;
   private final FlowScheduler scheduler;
   private final SharedRateLimit sharedLimit;
   private final Int2ObjectMap<QueueFlows> flowsByQueue = QueueMaps.createMap();
+
+  /** How long this shard's recent grants have waited for the broker. */
+  private final MeanDelay grantDelay = new MeanDelay();
+
+  /** The backlog delays that the destinations of recent transfers have reported. */
+  private final MeanDelay destinationDelay = new MeanDelay();
+
   private boolean paused;
 
   /** Creates an instance whose flows {@code scheduler} refills. */
   public ShardFlows(ShardContext context, FlowScheduler scheduler) {
     this.context = context;
     this.scheduler = scheduler;
-    sharedLimit = new SharedRateLimit(context.loop(), scheduler.getSettings(), context.store());
+    sharedLimit =
+        new SharedRateLimit(
+            context.loop(), scheduler.getSettings(), context.store(), this::getAdmissionDelayMs);
   }
 
   /**
@@ -73,6 +94,21 @@ public final class ShardFlows {
     return leaseNanos < LOOP_DELAYS_PER_LEASE * scheduler.getSaturationDelayNanos()
         || (writeDelayMs >= CONGESTED_WRITE_DELAY_MS
             && leaseNanos < WRITE_DELAYS_PER_LEASE * writeDelayMs * 1e6);
+  }
+
+  /** Records how long a grant's key has waited for the broker, which is mostly 0. */
+  public void recordGrantDelay(long delayMs) {
+    grantDelay.recordSample(Math.min(delayMs, MAX_GRANT_DELAY_MS));
+  }
+
+  /** Reports the backlog here and downstream to the source of a transfer. */
+  public void reportBacklogDelay(TransferResponse.Builder response) {
+    long nowMs = context.loop().getMonotonicMs();
+    response.setBacklogDelayMs(
+        (int)
+            Math.max(
+                grantDelay.getMeanMs(nowMs),
+                DOWNSTREAM_FACTOR * destinationDelay.getMeanMs(nowMs)));
   }
 
   /** Charges a grant's {@code costBytes}, and the expected excess of its commit. */
@@ -135,6 +171,7 @@ public final class ShardFlows {
 
   /** Records the pressure that a shard has reported after storing a record for a queue. */
   public void onRecordTransferred(int queueId, TransferResponse response) {
+    destinationDelay.recordSample(response.getBacklogDelayMs());
     int percent =
         response.getPressurePercentByQueueCount() == 0
             ? 0
@@ -163,6 +200,15 @@ public final class ShardFlows {
     // Until the next round, the scheduler keeps each charged bucket, and with it the stopped
     // leader.
     scheduler.scheduleRound();
+  }
+
+  private double getAdmissionDelayMs() {
+    long nowMs = context.loop().getMonotonicMs();
+    double backlogDelayMs =
+        Math.max(grantDelay.getMeanMs(nowMs), destinationDelay.getMeanMs(nowMs));
+    return Math.max(
+        context.store().getWriteDelayMs(),
+        BACKLOG_DELAY_WEIGHT * Math.min(backlogDelayMs, MAX_BACKLOG_DELAY_MS));
   }
 
   private void visitFlows(Consumer<TokenBucket> visitor) {

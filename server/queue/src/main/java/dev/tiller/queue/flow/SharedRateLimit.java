@@ -3,6 +3,7 @@ package dev.tiller.queue.flow;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.function.DoubleSupplier;
 
 /**
  * Limits the sum of the work that one shard's flows admit under pressure, however many flows there
@@ -64,6 +65,7 @@ final class SharedRateLimit {
   private final EventLoop loop;
   private final FlowSettings settings;
   private final RowStore store;
+  private final DoubleSupplier delaySource;
   private final AdmissionRate rate;
   private final ArrayDeque<Share> sparseShares = new ArrayDeque<>(0);
   private final ArrayDeque<Share> indebtedShares = new ArrayDeque<>(0);
@@ -73,7 +75,9 @@ final class SharedRateLimit {
   private boolean isRefillScheduled;
   private boolean isSparseTurn;
 
-  SharedRateLimit(EventLoop loop, FlowSettings settings, RowStore store) {
+  SharedRateLimit(
+      EventLoop loop, FlowSettings settings, RowStore store, DoubleSupplier delaySource) {
+    this.delaySource = delaySource;
     this.loop = loop;
     this.settings = settings;
     this.store = store;
@@ -90,7 +94,7 @@ final class SharedRateLimit {
 
   private void refillBudget() {
     double bytesPerS =
-        rate.updateRate(loop.getMonotonicMs(), store.getWriteDelayMs(), getWaitingCount() > 0);
+        rate.updateRate(loop.getMonotonicMs(), delaySource.getAsDouble(), getWaitingCount() > 0);
     double pressure = store.getWritePressure();
     if (pressure >= TokenBucket.MIN_PRESSURE) {
       bytesPerS = Math.min(bytesPerS, settings.getBytesPerS(pressure));

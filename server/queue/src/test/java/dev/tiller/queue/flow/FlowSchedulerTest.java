@@ -23,7 +23,7 @@ class FlowSchedulerTest {
   private final List<TokenBucket> startedItems = new ArrayList<>();
   private final InMemoryRowStore store = new InMemoryRowStore(loop, new TreeMap<>());
   private final SharedRateLimit sharedLimit =
-      new SharedRateLimit(loop, scheduler.getSettings(), store);
+      new SharedRateLimit(loop, scheduler.getSettings(), store, () -> 0);
   private double pressure;
 
   @Test

@@ -44,8 +44,7 @@ public record RocksDbSettings(
             max = "64 GiB",
             isPublic = true,
             description =
-                "Limits checkpoints and compactions, so that they do not delay the log. "
-                    + "The default suits a disk of 1 GB/s.")
+                "The highest rate of checkpoints and compactions. They slow down by themselves while they delay the log.")
         long maxWriteBytesPerS) {
   public static final RocksDbSettings DEFAULTS =
       SettingDefaults.createDefaults(RocksDbSettings.class);

@@ -10,22 +10,25 @@ import dev.tiller.verifier.workload.Workload;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Offers three brokers more than their disks can write, and then half of that limit again. */
 class OverloadScenarioTest {
   /** Three disks of 40 MB/s at 7.5 KB per commit and a cost scale of 10. */
   private static final double LIMIT_COMMITS_PER_S = 1600;
 
-  @Test
-  void saturatedDisksKeepTheirRateAndRecover() {
+  /** With 4 workers of 16 slots, a lease that waits for a long queue of writes limits the rate. */
+  @ParameterizedTest
+  @CsvSource({"8, 64, 0.9", "4, 16, 0.8"})
+  void saturatedDisksKeepTheirRateAndRecover(int workerCount, int concurrency, double minFraction) {
     Workload workload =
         new WorkloadBuilder("main")
             .setField("queues.count", 50)
             .setField("keys.zipf", 0.4)
             .setField("producers.count", 8)
-            .setStageField("workers", 8)
-            .setStageField("concurrency", 64)
+            .setStageField("workers", workerCount)
+            .setStageField("concurrency", concurrency)
             .setStageField("lease_ms", 10_000)
             .setHandlerTime(3, 20)
             .build();
@@ -39,7 +42,7 @@ class OverloadScenarioTest {
     assertThat(result.passed()).isTrue();
     assertThat(result.steps().subList(1, 3))
         .extracting(StepResult::commitsPerS)
-        .allMatch(rate -> rate >= 0.85 * LIMIT_COMMITS_PER_S);
+        .allMatch(rate -> rate >= minFraction * LIMIT_COMMITS_PER_S);
     assertThat(result.lastStep().latencyMs().p99()).isLessThan(1000);
     assertThat(result.lastStep().sendsPerS()).isGreaterThan(0.98 * 400);
   }
