@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FlowControlTest {
   private static final OutgoingMessage LARGE_MESSAGE =
@@ -213,24 +214,12 @@ class FlowControlTest {
     assertThat(lastSend.getFinalResponse().hasSend()).isTrue();
   }
 
-  @Test
-  void congestedDiskDelaysSendsForCreditOnlyWhileLeasesAreShort() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void congestedDiskAdmitsSendsToAQueueWithTooFewWorkers(int credit) {
     cluster.getShard(DISPATCH).store.setWriteDelayMs(32);
     cluster.sendToKeys(DISPATCH, "early", 2, 0);
-    cluster.subscribeWorker(DISPATCH, 1);
-    cluster.loop.advanceMs(40);
-
-    RecordingCall lastSend = sendBacklog();
-    assertThat(lastSend.isEnded()).isFalse();
-
-    cluster.loop.advanceMs(550);
-    assertThat(lastSend.getFinalResponse().hasSend()).isTrue();
-  }
-
-  @Test
-  void congestedDiskAdmitsSendsToAQueueWithoutWorkers() {
-    cluster.getShard(DISPATCH).store.setWriteDelayMs(32);
-    cluster.sendToKeys(DISPATCH, "early", 2, 0);
+    cluster.subscribeWorker(DISPATCH, credit);
     cluster.loop.advanceMs(40);
 
     assertThat(sendBacklog().getFinalResponse().hasSend()).isTrue();

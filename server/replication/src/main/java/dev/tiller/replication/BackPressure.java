@@ -39,13 +39,13 @@ final class BackPressure {
     return Math.max(wal.getPendingFraction(walWindow.getSizeBytes()), getCheckpointPressure());
   }
 
-  /**
-   * Returns the time in which the disk flushes the WAL's unflushed bytes at its recent rate. That
-   * counts as at least {@code wal.max-pending-bytes} per second, so a disk with long syncs and
-   * little traffic has no delay.
-   */
+  /** Returns how long a write waits behind others in the WAL. */
   double getLogDelayMs() {
-    return 1000 * wal.getPendingFraction(walWindow.getBytesPerS());
+    return wal.getDelayMs(getLogBytesPerS());
+  }
+
+  long getLogBytesPerS() {
+    return walWindow.getBytesPerS();
   }
 
   /** Returns whether sends are heavily throttled or refused until a checkpoint completes. */

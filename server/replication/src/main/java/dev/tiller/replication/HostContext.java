@@ -74,6 +74,7 @@ final class HostContext {
             settings.disk().reserveBytes());
     memory.setReferencePolicy(
         new LiveReferencePolicy(storage, disk, settings.checkpoints().bufferBytes()));
+    storage.getWal().setClock(environment.loops().get(0)::getMonotonicNanos);
     backPressure = new BackPressure(settings, memory, storage.getWal());
     cutSnapshots =
         new CutSnapshots(

@@ -291,6 +291,12 @@ final class LeaderRowStore extends AbstractRowStore {
   }
 
   @Override
+  public double getLogShareBytesPerS() {
+    return (double) host.backPressure.getLogBytesPerS()
+        / Math.max(1, host.successors.getShardCount());
+  }
+
+  @Override
   public boolean isOverloaded() {
     return getUncommittedBytes() >= host.settings.maxUncommittedBytes()
         || host.backPressure.shouldRefuseSends();

@@ -17,6 +17,7 @@ final class SuccessorBalancer {
   private record Assignment(int successorId, double load) {}
 
   private final Map<Integer, Assignment> assignmentsByShard = new HashMap<>();
+  private volatile int shardCount;
 
   /**
    * Records what a shard has appended in one tick, and returns whether {@code alternativeId} should
@@ -33,12 +34,19 @@ final class SuccessorBalancer {
         sumLoads(successorId) - sumLoads(alternativeId) > MIN_GAIN_FRACTION * load;
     assignmentsByShard.put(
         shardId, new Assignment(shouldReplace ? alternativeId : successorId, load));
+    shardCount = assignmentsByShard.size();
     return shouldReplace;
   }
 
   /** Forgets a shard that is no longer busy, or no longer led here. */
   synchronized void removeShard(int shardId) {
     assignmentsByShard.remove(shardId);
+    shardCount = assignmentsByShard.size();
+  }
+
+  /** Returns the number of busy shards that this broker leads. */
+  int getShardCount() {
+    return shardCount;
   }
 
   private double sumLoads(int successorId) {

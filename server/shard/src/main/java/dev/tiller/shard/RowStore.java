@@ -217,6 +217,11 @@ public interface RowStore {
     return 0;
   }
 
+  /** Returns the recent rate of the broker's log, divided among the busy shards that it leads. */
+  default double getLogShareBytesPerS() {
+    return 0;
+  }
+
   /** Returns whether only the disk space reserved for draining the backlog is left. */
   default boolean isDiskFull() {
     return getDrainBytesPerMs() > 0;

@@ -21,7 +21,7 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
       return false;
     }
     return subscribers.availableAttachments.isEmpty()
-        ? isLeaseDelayedByBroker()
+        ? runtime.flows.isLeaseDelayedByLoop(getLeaseNanos())
         : subscribers.awaitingTurn || !loader.canStartLoad(subscribers);
   }
 
@@ -43,17 +43,17 @@ record QueueBacklog(ShardRuntime runtime, RunLoader loader, QueueSubscribers sub
         Math.min(
             runtime.loop.getMonotonicMs() - subscribers.backlogStartMs,
             runtime.loop.getWallClockMs() - subscribers.queue.getOldestStoredAtMs());
-    return delayMs > 0
-            && delayMs < STANDING_TAIL_AGE_MS
-            && !isStanding()
-            && isLeaseDelayedByBroker()
-        ? delayMs
-        : 0;
+    return delayMs > 0 && !isStanding() && isLeaseDelayedByBroker() ? delayMs : 0;
   }
 
   private boolean isLeaseDelayedByBroker() {
-    return runtime.flows.isLeaseDelayedByBroker(
-        subscribers.queue.leaseDuration.getDurationNanos(runtime.loop));
+    long leaseNanos = getLeaseNanos();
+    return runtime.flows.isLeaseDelayedByLoop(leaseNanos)
+        || runtime.flows.isLeaseDelayedByDisk(leaseNanos);
+  }
+
+  private long getLeaseNanos() {
+    return subscribers.queue.leaseDuration.getDurationNanos(runtime.loop);
   }
 
   private boolean isYoung() {

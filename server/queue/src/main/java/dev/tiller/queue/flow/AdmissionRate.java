@@ -43,6 +43,12 @@ final class AdmissionRate {
   /** Below a quarter of the target, the rate is multiplied by e in this time. */
   private static final double IDLE_GROWTH_MS = 600;
 
+  /**
+   * The shard keeps this part of its share of the log, because outputs and other leaders can fill a
+   * log whatever it admits. The main job's sends are charged 0.45 times the log's rate.
+   */
+  private static final double MIN_LOG_SHARE_FRACTION = 0.25;
+
   private static final double USAGE_WINDOW_MS = 500;
 
   /** A limit starts at the recent usage, or at this many times the minimum rate. */
@@ -69,7 +75,7 @@ final class AdmissionRate {
   }
 
   /** Returns the rate, or {@link #UNLIMITED}. {@code isBinding} says whether work waits for it. */
-  double updateRate(long nowMs, double delayMs, boolean isBinding) {
+  double updateRate(long nowMs, double delayMs, double logShareBytesPerS, boolean isBinding) {
     double elapsedMs = (double) (nowMs - updatedAtMs);
     if (elapsedMs == 0) {
       return bytesPerS;
@@ -97,13 +103,14 @@ final class AdmissionRate {
             : -sampleMs
                 * Math.min(excessMs, MAX_INTEGRATED_EXCESS_MS)
                 / (PROPORTIONAL_DELAY_MS * INTEGRAL_TIME_MS);
-    baseBytesPerS = Math.max(minBytesPerS, baseBytesPerS * StrictMath.exp(exponent));
+    double floorBytesPerS = Math.max(minBytesPerS, MIN_LOG_SHARE_FRACTION * logShareBytesPerS);
+    baseBytesPerS = Math.max(floorBytesPerS, baseBytesPerS * StrictMath.exp(exponent));
     if (!isBinding && baseBytesPerS > MAX_UNUSED_FACTOR * startBytesPerS) {
       baseBytesPerS = UNLIMITED;
       congestionMs = 0;
     }
     bytesPerS =
-        Math.max(minBytesPerS, baseBytesPerS * StrictMath.exp(-excessMs / PROPORTIONAL_DELAY_MS));
+        Math.max(floorBytesPerS, baseBytesPerS * StrictMath.exp(-excessMs / PROPORTIONAL_DELAY_MS));
     return bytesPerS;
   }
 

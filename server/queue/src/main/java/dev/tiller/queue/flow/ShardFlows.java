@@ -36,7 +36,7 @@ public final class ShardFlows {
   private static final double DOWNSTREAM_FACTOR = 0.8;
 
   /** Arrivals can sustain a backlog, which must not stop the sends beside it. */
-  private static final double MAX_BACKLOG_DELAY_MS = 170;
+  private static final double MAX_BACKLOG_DELAY_MS = 240;
 
   private final ShardContext context;
   private final FlowScheduler scheduler;
@@ -86,14 +86,16 @@ public final class ShardFlows {
     getFlows(queueId).setBacklog(backlog);
   }
 
-  /**
-   * Returns whether the loop or a disk is saturated, and its delay can explain a lease's duration.
-   */
-  public boolean isLeaseDelayedByBroker(long leaseNanos) {
-    double writeDelayMs = context.store().getWriteDelayMs();
-    return leaseNanos < LOOP_DELAYS_PER_LEASE * scheduler.getSaturationDelayNanos()
-        || (writeDelayMs >= CONGESTED_WRITE_DELAY_MS
-            && leaseNanos < WRITE_DELAYS_PER_LEASE * writeDelayMs * 1e6);
+  /** Returns whether the loop is saturated, and its delay can explain a lease's duration. */
+  public boolean isLeaseDelayedByLoop(long leaseNanos) {
+    return leaseNanos < LOOP_DELAYS_PER_LEASE * scheduler.getSaturationDelayNanos();
+  }
+
+  /** Returns the same for a disk of the majority. */
+  public boolean isLeaseDelayedByDisk(long leaseNanos) {
+    double delayMs = context.store().getWriteDelayMs();
+    return delayMs >= CONGESTED_WRITE_DELAY_MS
+        && leaseNanos < WRITE_DELAYS_PER_LEASE * delayMs * 1e6;
   }
 
   /** Records how long a grant's key has waited for the broker, which is mostly 0. */

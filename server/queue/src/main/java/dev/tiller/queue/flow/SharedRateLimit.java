@@ -94,7 +94,11 @@ final class SharedRateLimit {
 
   private void refillBudget() {
     double bytesPerS =
-        rate.updateRate(loop.getMonotonicMs(), delaySource.getAsDouble(), getWaitingCount() > 0);
+        rate.updateRate(
+            loop.getMonotonicMs(),
+            delaySource.getAsDouble(),
+            store.getLogShareBytesPerS(),
+            getWaitingCount() > 0);
     double pressure = store.getWritePressure();
     if (pressure >= TokenBucket.MIN_PRESSURE) {
       bytesPerS = Math.min(bytesPerS, settings.getBytesPerS(pressure));

@@ -16,9 +16,6 @@ public final class TokenBucket {
   private static final double NANOS_PER_S = 1e9;
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
-  /** The part of the minimum rate that a flow gets beyond its quota. Many flows multiply it. */
-  private static final double QUOTA_EXCESS_FRACTION = 1.0 / 16;
-
   /** How a pressure limits a flow. */
   enum Role {
     /** The flow gets the pressure's rate, and a share of its shard's {@link SharedRateLimit}. */
@@ -62,7 +59,7 @@ public final class TokenBucket {
     this(scheduler, sharedLimit, roleSource, pressureSource, () -> NO_LIMIT);
   }
 
-  /** Creates a flow that gets little more than the quotas of {@code quotaSource}. */
+  /** Creates a flow that gets at most the minimum rate beyond the quotas of {@code quotaSource}. */
   TokenBucket(
       FlowScheduler scheduler,
       SharedRateLimit sharedLimit,
@@ -151,9 +148,7 @@ public final class TokenBucket {
     inRound = true;
     double pressure = getMissingBytes() == 0 ? 0 : getPressure();
     double elapsedS = (scheduler.getRoundNanos() - refilledAtNanos) / NANOS_PER_S;
-    double newQuotaBytes =
-        (double) quotaSource.getAsLong()
-            + settings.minBytesPerS() * elapsedS * QUOTA_EXCESS_FRACTION;
+    double newQuotaBytes = (double) quotaSource.getAsLong() + settings.minBytesPerS() * elapsedS;
     quotaBytes = Math.min(quotaBytes, (double) settings.getBurstBytes()) + newQuotaBytes;
     double limitBytes = pressure < MIN_PRESSURE ? quotaBytes : getBytesPerS(pressure) * elapsedS;
     allowedBytes = (long) Math.ceil(Math.min(quotaBytes, limitBytes));

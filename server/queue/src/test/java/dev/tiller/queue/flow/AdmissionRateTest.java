@@ -40,7 +40,7 @@ class AdmissionRateTest {
     for (nowMs = 1; nowMs < 10_000; nowMs++) {
       double delayMs = nowMs % 100 < 80 ? 200 : 0;
 
-      assertThat(rate.updateRate(nowMs, delayMs, false)).isEqualTo(AdmissionRate.UNLIMITED);
+      assertThat(rate.updateRate(nowMs, delayMs, 0, false)).isEqualTo(AdmissionRate.UNLIMITED);
     }
   }
 
@@ -48,10 +48,19 @@ class AdmissionRateTest {
   void delayThatOthersCauseSlowsAShardWithoutStoppingIt() {
     runLoad(50e6, 0.5, 3000);
     for (long endMs = nowMs + 3000; nowMs < endMs; nowMs++) {
-      limitBytesPerS = rate.updateRate(nowMs, 80, true);
+      limitBytesPerS = rate.updateRate(nowMs, 80, 0, true);
     }
 
     assertThat(limitBytesPerS).isBetween(0.3 * 25e6, 0.8 * 25e6);
+  }
+
+  @Test
+  void shardKeepsPartOfALogThatOthersFill() {
+    for (nowMs = 1; nowMs < 600_000; nowMs++) {
+      limitBytesPerS = rate.updateRate(nowMs, 300, 40e6, true);
+    }
+
+    assertThat(limitBytesPerS).isEqualTo(10e6);
   }
 
   /** Offers a fraction of the capacity, and returns the fraction that is admitted. */
@@ -62,7 +71,8 @@ class AdmissionRateTest {
     for (int count = 0; count < durationMs; count++) {
       double delayMs = 1000 * pendingBytes / capacityBytesPerS;
       delaysMs.accept(delayMs);
-      limitBytesPerS = rate.updateRate(++nowMs, delayMs, limitBytesPerS < offeredBytesPerS);
+      limitBytesPerS =
+          rate.updateRate(++nowMs, delayMs, capacityBytesPerS, limitBytesPerS < offeredBytesPerS);
       double admittedBytes = Math.min(limitBytesPerS, offeredBytesPerS) / 1000;
       rate.recordAdmission((long) admittedBytes);
       totalBytes += admittedBytes;

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
   private final SegmentAllocator allocator;
   private final Counter writtenBytes;
   private final Counter flushCount;
+  private final SyncLatency syncLatency;
+  private volatile LongSupplier nanoClock = () -> 0;
+  private volatile long writeStartNanos;
 
   /** Holds at most one buffer for each thread that has read concurrently. */
   private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
@@ -79,6 +83,7 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     this.allocator = new SegmentAllocator(settings, environment, files, recovered, this::onFailure);
     this.writtenBytes = environment.meterRegistry().counter("tiller.wal.bytes");
     this.flushCount = environment.meterRegistry().counter("tiller.wal.flushes");
+    this.syncLatency = new SyncLatency(settings.maxPendingBytes());
     this.buffers = new BatchBuffers(settings, environment.fileSystem());
     this.sealingWriter = new RecordWriter(settings);
     this.openBatch = new OpenBatch(settings, buffers, recovered.endPosition());
@@ -141,6 +146,21 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
   public double getPendingFraction(long windowBytes) {
     return (double) (appendPosition - durablePosition)
         / Math.max(windowBytes, settings.maxPendingBytes());
+  }
+
+  /** Starts to time the flushes for {@link #getDelayMs}. Call it before the first append. */
+  public void setClock(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  /**
+   * Returns how long a record waits behind others at a rate of {@code bytesPerS}, or of {@link
+   * WalSettings#maxPendingBytes} per second if that is higher. The two syncs for which it may wait
+   * at any load do not count.
+   */
+  public double getDelayMs(long bytesPerS) {
+    return Math.max(
+        0, 1000 * getPendingFraction(bytesPerS) - 2 * syncLatency.getLatencyNanos() / 1e6);
   }
 
   /** Returns a position greater than every earlier record's and at most every later record's. */
@@ -429,6 +449,7 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     if (stopped) {
       return;
     }
+    writeStartNanos = nanoClock.getAsLong();
     try {
       BlockFile file = files.writeBatch(batch);
       continueFlush(() -> syncBatch(file, batch, batchAppenders));
@@ -480,6 +501,7 @@ public final class WriteAheadLog implements PayloadSource, AutoCloseable {
     }
     writtenBytes.increment((double) batch.getSizeBytes());
     flushCount.increment();
+    syncLatency.recordFlush(batch.getSizeBytes(), nanoClock.getAsLong() - writeStartNanos);
     for (WalAppender appender : recipients) {
       appender.notifyDurable(batch.endPosition());
     }
