@@ -37,14 +37,22 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.springframework.aop.Advisor;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.aop.interceptor.AsyncExecutionInterceptor;
+import org.springframework.aop.support.DefaultPointcutAdvisor;
+import org.springframework.aop.support.annotation.AnnotationMatchingPointcut;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
+import org.springframework.beans.factory.support.DefaultListableBeanFactory;
 import org.springframework.boot.Banner;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Role;
 import org.springframework.scheduling.annotation.Async;
 
 @ExtendWith(TillerExtension.class)
@@ -178,6 +186,17 @@ class TillerListenerTest {
 
   /** The listener has no proxy, and passes its transaction to a bean that has one. */
   static class CallsRetriedService {
+    static final MethodInterceptor RETRY_ADVICE =
+        invocation -> {
+          while (true) {
+            try {
+              return ((ProxyMethodInvocation) invocation).invocableClone().proceed();
+            } catch (IllegalStateException failure) {
+              // The loop repeats the call.
+            }
+          }
+        };
+
     static class Billing {
       private int callCount;
 
@@ -201,23 +220,43 @@ class TillerListenerTest {
     @Bean
     Billing createBilling() {
       ProxyFactory factory = new ProxyFactory(new Billing());
-      factory.addAdvice(
-          (MethodInterceptor)
-              invocation -> {
-                while (true) {
-                  try {
-                    return ((ProxyMethodInvocation) invocation).invocableClone().proceed();
-                  } catch (IllegalStateException failure) {
-                    // The loop repeats the call.
-                  }
-                }
-              });
+      factory.addAdvice(RETRY_ADVICE);
       return (Billing) factory.getProxy();
     }
 
     @Bean
     Listener createListener(Billing billing) {
       return new Listener(billing);
+    }
+  }
+
+  /** The retried bean depends on itself, so its proxy exists before its initialization. */
+  static class CallsRetriedServiceInCycle {
+    static class CyclicBilling extends CallsRetriedService.Billing {
+      @Autowired CyclicBilling self;
+    }
+
+    @Bean
+    static BeanFactoryPostProcessor allowCycles() {
+      return beans -> ((DefaultListableBeanFactory) beans).setAllowCircularReferences(true);
+    }
+
+    @Bean
+    @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+    static Advisor createRetryAdvisor() {
+      return new DefaultPointcutAdvisor(
+          AnnotationMatchingPointcut.forMethodAnnotation(Retryable.class),
+          CallsRetriedService.RETRY_ADVICE);
+    }
+
+    @Bean
+    CyclicBilling createBilling() {
+      return new CyclicBilling();
+    }
+
+    @Bean
+    CallsRetriedService.Listener createListener(CyclicBilling billing) {
+      return new CallsRetriedService.Listener(billing);
     }
   }
 
@@ -332,7 +371,12 @@ class TillerListenerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {RetriedListener.class, CallsRetriedService.class})
+  @ValueSource(
+      classes = {
+        RetriedListener.class,
+        CallsRetriedService.class,
+        CallsRetriedServiceInCycle.class
+      })
   void callsThatAdviceRetriesCommitNothing(Class<?> listener) {
     try (ConfigurableApplicationContext context = startApplication(listener)) {
       sendMessage(context);
