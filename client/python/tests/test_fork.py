@@ -2,6 +2,8 @@
 
 import multiprocessing
 import os
+import subprocess
+import sys
 import unittest
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,6 +16,27 @@ from unittest import mock
 import tiller
 from tiller import _process
 from mock_broker import TIMEOUT_S, MockBroker, wait_until
+
+# The hook is registered before the import, so it runs before those of the client.
+EARLY_HOOK_SCRIPT = """
+import os, socket, sys
+
+def connect_in_child():
+    global producer, sender, receiver, request
+    producer = tiller.Client(sys.argv[1]).open_named_producer("name")
+    sender, receiver = socket.socketpair()
+    request = tiller._process.disconnect_at_fork(sender)
+    request.__enter__()
+
+os.register_at_fork(after_in_child=connect_in_child)
+import tiller
+
+if child_id := os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]))
+producer.send("queue", "key", "child").result()
+sender.sendall(b".")
+os._exit(0)
+"""
 
 
 class ForkTest(unittest.TestCase):
@@ -74,6 +97,14 @@ class ForkTest(unittest.TestCase):
                 os._exit(local.get_value())
 
         self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]), 2)
+
+    def test_client_from_an_earlier_fork_hook_belongs_to_the_child(self) -> None:
+        command = [sys.executable, "-B", "-c", EARLY_HOOK_SCRIPT, self.broker.url]
+
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(len(self.broker.list_bodies("send")), 1)
 
     def test_call_that_continues_in_a_child_does_not_send_the_parents_request(self) -> None:
         self.check_fork_during_read("connect")

@@ -9,22 +9,35 @@ from typing import Generic, TypeVar
 
 T = TypeVar("T")
 
-_active_sockets: set[socket] = set()
-_fork_count = 0
+# The key of the process that uses each socket.
+_active_sockets: dict[socket, tuple[int, int]] = {}
+_process_key = _parent_key = (os.getpid(), 0)
 
 
 def get_process_key() -> tuple[int, int]:
     """Returns a value that differs from that of every ancestor.
 
-    A fork from C, as in uWSGI, runs no os.register_at_fork hook, so it changes only the process ID.
+    The process ID decides when it changes: a fork from C, as in uWSGI, runs no os.register_at_fork
+    hook, and an application's hook may run before those of this module.
     The count of forks covers a child that gets the ID of an ancestor that has exited.
     """
-    return os.getpid(), _fork_count
+    global _process_key
+    process_id, fork_count = _process_key
+    if process_id != os.getpid():
+        _process_key = (os.getpid(), fork_count + 1)
+    return _process_key
 
 
-def _count_fork() -> None:
-    global _fork_count
-    _fork_count += 1
+def _record_parent_key() -> None:
+    global _parent_key
+    _parent_key = get_process_key()
+
+
+def _replace_parent_key() -> None:
+    """A child in a new PID namespace can have the ID of its parent."""
+    global _process_key
+    if get_process_key() == _parent_key:
+        _process_key = (os.getpid(), _parent_key[1] + 1)
 
 
 class ProcessLocal(Generic[T]):
@@ -46,17 +59,20 @@ class ProcessLocal(Generic[T]):
 @contextmanager
 def disconnect_at_fork(active_socket: socket) -> Iterator[None]:
     """Makes all I/O on `active_socket` fail in a child that is forked during the block."""
-    _active_sockets.add(active_socket)
+    _active_sockets[active_socket] = get_process_key()
     try:
         yield
     finally:
-        _active_sockets.discard(active_socket)
+        _active_sockets.pop(active_socket, None)
 
 
 def _disconnect_active_sockets() -> None:
     """Replaces their descriptors. Closing a socket would keep the one that its response reads."""
-    while _active_sockets:
-        if (descriptor := _active_sockets.pop().fileno()) >= 0:
+    for active_socket, process_key in _active_sockets.copy().items():
+        if process_key == get_process_key():
+            continue  # An earlier hook has started a request of this process.
+        _active_sockets.pop(active_socket, None)
+        if (descriptor := active_socket.fileno()) >= 0:
             read_descriptor, write_descriptor = os.pipe()
             os.dup2(read_descriptor, descriptor, inheritable=False)
             os.close(read_descriptor)
@@ -64,5 +80,5 @@ def _disconnect_active_sockets() -> None:
 
 
 if sys.platform != "win32":
-    os.register_at_fork(after_in_child=_count_fork)
+    os.register_at_fork(before=_record_parent_key, after_in_child=_replace_parent_key)
     os.register_at_fork(after_in_child=_disconnect_active_sockets)
