@@ -1,5 +1,6 @@
 """Workers whose handlers use the CPU. The interpreter lock is not fair, so no test relies on it."""
 
+import json
 import logging
 import signal
 import subprocess
@@ -8,10 +9,12 @@ import threading
 import time
 import unittest
 from itertools import pairwise
+from queue import Empty
 from unittest import mock
 
 import tiller
 from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, create_delivery, wait_until
+from tiller import _renewal_process
 from tiller._contention import PROBE_ACQUISITION_COUNT, is_interpreter_contended
 from tiller._renewer import LeaseRenewer
 
@@ -132,6 +135,53 @@ class ContentionTest(unittest.TestCase):
         self.assertGreater(heartbeat_timeout, 5)
         takeover_times = {handle: round(due_time, 3) for handle, _, due_time in entries}
         self.assertEqual(takeover_times, dict.fromkeys(KEYS, 100.3))
+
+    def test_adopted_leases_are_renewed_when_due_and_after_each_third(self) -> None:
+        clock = self.enterContext(mock.patch("tiller._renewer.time"))
+        transport = mock.Mock()
+        transport.send_batch.return_value = [{"remaining_ms": SHORT_LEASE_MS}] * len(KEYS)
+        # The test does the work of the timer thread.
+        with mock.patch("tiller._renewer.start_thread"):
+            renewer = LeaseRenewer(transport)
+        self.addCleanup(renewer._pool.close)
+        self.enterContext(mock.patch.object(renewer._pool, "submit_task", lambda task: task()))
+        leases = [renewer.adopt_lease(key, SHORT_LEASE_MS, renewal_time=100.3) for key in KEYS]
+
+        for index in range(25):
+            due_time = 100.3 + index * SHORT_LEASE_MS / 3000
+            self.assertEqual(renewer._take_due_leases(due_time - 0.001), [])
+            self.assertAlmostEqual(renewer._wake_time, due_time)
+            clock.monotonic.return_value = renewer._wake_time
+            due_leases = renewer._take_due_leases(renewer._wake_time)
+            self.assertCountEqual(due_leases, leases)
+            renewer._start_batch(due_leases)
+
+        self.assertEqual(transport.send_batch.call_count, 25)
+
+    def test_renewal_process_keeps_each_lease_until_the_heartbeat_timeout(self) -> None:
+        rows = [(key, SHORT_LEASE_MS, 100.3) for key in KEYS]
+        module = "tiller._renewal_process"
+        for name in ("os", "Transport", "start_thread"):
+            self.enterContext(mock.patch(f"{module}.{name}"))
+        self.enterContext(mock.patch(f"{module}.sys")).stdin.buffer.readline.return_value = b"{}"
+        clock = self.enterContext(mock.patch(f"{module}.time"))
+        renewer = self.enterContext(mock.patch(f"{module}.LeaseRenewer")).return_value
+        inputs = [(100.0, json.dumps([6, rows]).encode() + b"\n"), (105.9, None), (106.0, None)]
+        lease_counts: list[int] = []
+
+        def read_line(timeout: float) -> bytes:
+            lease_counts.append(renewer.adopt_lease.call_count - renewer.remove_lease.call_count)
+            clock.monotonic.return_value, line = inputs.pop(0) if inputs else (107.0, b"")
+            if line is None:
+                raise Empty
+            return line
+
+        self.enterContext(mock.patch(f"{module}.SimpleQueue")).return_value.get = read_line
+
+        _renewal_process.main()
+
+        self.assertCountEqual([call.args for call in renewer.adopt_lease.call_args_list], rows)
+        self.assertEqual(lease_counts, [0, HANDLER_COUNT, HANDLER_COUNT, 0])
 
 
 class RenewalProcessTest(unittest.TestCase):
