@@ -19,3 +19,4 @@ Both followers lacked entries that it had only on disk, so nothing committed for
 
 **Tests.** `LogReadTest.leaderWhoseReadsHangIsReplacedIfItsQuorumNeedsThem`, which has five voters like seed 7100456; `leadersWithEquallySlowReadsDoNotKeepReplacingEachOther` and `leaderWithAStalledReadStaysIfNoElectionWouldHelp`.
 `StorageHangDetectorTest.leaderThatCannotReadItsUncommittedEntriesStepsDown` expected the stall to last 9 s, and now requires a new leader after 4.5 s instead of 14.
+`leaderWhoseReadHangsAfterASlowOneReportsTheStallAndStepsDown` shows that the check for hung storage is still needed: after a read of 9 s, this rule would wait for 18.

@@ -8,6 +8,7 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
+import dev.tiller.shard.replica.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 
 class StorageHangDetectorTest {
@@ -32,18 +33,27 @@ class StorageHangDetectorTest {
 
   @Test
   void leaderThatCannotReadItsUncommittedEntriesStepsDown() {
-    leader.isIsolated = true;
-    leader.readThread.pause();
-    RowStore store = leader.findService(SHARD_ID).context.store();
-    int uncachedBytes = 2 * (int) TestCluster.SETTINGS.raft().maxCachedBytes();
-    store.put(RowKey.of(UNUSED_TABLE, 0), ByteString.copyFrom(new byte[uncachedBytes]));
-    store.requestCommit();
-    cluster.advanceMs(150);
-    leader.isIsolated = false;
+    stallReadOfNewEntry(leader);
 
     cluster.advanceMs(500);
     assertThat(leader.listReplicas().get(0).leaderId()).isEqualTo(leader.id);
     cluster.advanceMs(4000);
+
+    assertThat(leader.listReplicas().get(0).leaderId()).isIn(2, 3);
+  }
+
+  /** Raft lets a read take twice as long as the previous one, which outlasts the hang timeout. */
+  @Test
+  void leaderWhoseReadHangsAfterASlowOneReportsTheStallAndStepsDown() {
+    stallReadOfNewEntry(cluster.getBroker(3));
+    cluster.advanceMs(9000);
+    leader.readThread.resume();
+    cluster.advanceMs(2000);
+
+    stallReadOfNewEntry(leader);
+    cluster.advanceMs(9000);
+    assertThat(leader.listReplicas().get(0).stall()).isEqualTo(ReplicaStatus.Stall.COMMIT);
+    cluster.advanceMs(5000);
 
     assertThat(leader.listReplicas().get(0).leaderId()).isIn(2, 3);
   }
@@ -83,5 +93,17 @@ class StorageHangDetectorTest {
     cluster.advanceMs(500);
 
     assertThat(follower.getManager().getFreeDiskBytes()).isGreaterThan(initialBytes * 3 / 2);
+  }
+
+  /** Proposes an entry that exceeds the leader's cache, while {@code isolated} is cut off. */
+  private void stallReadOfNewEntry(TestBroker isolated) {
+    isolated.isIsolated = true;
+    leader.readThread.pause();
+    RowStore store = leader.findService(SHARD_ID).context.store();
+    int uncachedBytes = 2 * (int) TestCluster.SETTINGS.raft().maxCachedBytes();
+    store.put(RowKey.of(UNUSED_TABLE, 0), ByteString.copyFrom(new byte[uncachedBytes]));
+    store.requestCommit();
+    cluster.advanceMs(150);
+    isolated.isIsolated = false;
   }
 }
