@@ -67,6 +67,26 @@ class SplitAndMoveTest {
   }
 
   @Test
+  void flushOfASplitLiftsTheStoresRateLimitAndACheckpointDoesNot() {
+    leader.checkpointThread.pause();
+    cluster.incrementCounters(1);
+    cluster.advanceMs(SETTINGS.checkpoints().intervalMs() + 2L * SETTINGS.tickMs());
+    assertThat(leader.disk.store().maxWriteBytesPerS).isBetween(1L, Long.MAX_VALUE - 1);
+    leader.checkpointThread.resume();
+
+    CompletableFuture<SplitResult> split = startSplit(AT_KEY_10);
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
+    leader.checkpointThread.pause();
+    cluster.advanceMs(3L * SETTINGS.tickMs());
+    assertThat(leader.disk.store().maxWriteBytesPerS).isEqualTo(Long.MAX_VALUE);
+
+    leader.checkpointThread.resume();
+    assertThat(cluster.await(split)).isEqualTo(SplitResult.APPLIED);
+    cluster.awaitCheckpoints();
+    assertThat(leader.disk.store().maxWriteBytesPerS).isLessThan(Long.MAX_VALUE);
+  }
+
+  @Test
   void oneEntryCreatesManyPartsThatSurviveARestart() {
     cluster.incrementCounters(2);
 

@@ -145,11 +145,14 @@ class FlowSchedulerTest {
       startFlow(1000, ROUND_BYTES);
     }
     loop.advanceMs(1000);
+    // Each heavy flow has started one item, so all of them are in debt.
+    assertThat(startedItems).hasSize(100).doesNotHaveDuplicates();
 
-    TokenBucket lightFlow = startFlow(1, 1000);
-    loop.advanceMs(5);
+    TokenBucket lightFlow = startFlow(10, 1000);
+    // A turn takes 1.6 ms. The light flow gets every second one, and not one in 101.
+    loop.advanceMs(40);
 
-    assertThat(startedItems).contains(lightFlow);
+    assertThat(Collections.frequency(startedItems, lightFlow)).isEqualTo(10);
   }
 
   @Test

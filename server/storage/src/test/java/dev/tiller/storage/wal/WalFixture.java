@@ -27,7 +27,14 @@ final class WalFixture {
   WriteAheadLog log;
   WalAppender appender;
 
+  private final WalSettings settings;
+
   WalFixture(long seed) {
+    this(seed, SETTINGS);
+  }
+
+  WalFixture(long seed, WalSettings settings) {
+    this.settings = settings;
     random = new Random(seed);
     reopenLog();
     runAllTasks();
@@ -51,7 +58,7 @@ final class WalFixture {
             FlushPacer.NONE,
             registry,
             fatalErrors::add);
-    log = WriteAheadLog.open(SETTINGS, environment, handler);
+    log = WriteAheadLog.open(settings, environment, handler);
     appender = log.newAppender(Runnable::run, notifications::add);
   }
 
