@@ -6,6 +6,6 @@
 
 **Fix.** The pool starts a thread whenever none is idle. Uploads and loads already bound their own tasks.
 
-**Cost.** Each abandoned attempt keeps its threads until the file system answers. A shutdown still waits up to 60 s for them.
+**Cost.** Each abandoned attempt keeps its threads until the file system answers, [up to a limit](abandoned-backups-have-no-bound.md). A shutdown still waits up to 60 s for them.
 
 **Test.** `ThreadPoolsTest` covers the pool. No test of the project has a hung file system.

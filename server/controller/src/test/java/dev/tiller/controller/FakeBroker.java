@@ -39,7 +39,8 @@ import java.util.function.IntPredicate;
 /** A real control agent whose replicas and disk are fakes. */
 final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   /** The simulator tests backups, with real replicas. */
-  static final BackupEnvironment NO_BACKUPS = new BackupEnvironment(null, null, null, null, null);
+  static final BackupEnvironment NO_BACKUPS =
+      new BackupEnvironment(null, null, null, null, null, null);
 
   private static final int MOVE_DURATION_MS = 1500;
   static final double FOLLOWER_COST = 0.25;

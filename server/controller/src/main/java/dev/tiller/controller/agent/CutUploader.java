@@ -130,7 +130,7 @@ final class CutUploader {
   private void cancelUpload(Upload upload) {
     upload.isCancelled = true;
     if (upload.isRunning) {
-      backups.executor().execute(upload.copier::cancelRequests);
+      backups.submitCleanup(upload.copier.getStorage(), upload.copier::cancelRequests);
       releaseSlot(upload);
     }
   }
@@ -159,7 +159,7 @@ final class CutUploader {
       return;
     }
     environment.runWhenComplete(
-        backups.submitTask(upload.copier::copyPage),
+        backups.submitLimitedTask(upload.copier.getStorage(), upload.copier::copyPage),
         progress -> onPageCopied(upload, progress),
         exception -> {
           String error = BackupFailures.toFailure(exception).getDetail();
@@ -186,7 +186,7 @@ final class CutUploader {
   }
 
   private void finishUpload(Upload upload) {
-    backups.executor().execute(upload.copier::close);
+    backups.submitCleanup(upload.copier.getStorage(), upload.copier::close);
     releaseSlot(upload);
     startUploads();
   }

@@ -2,6 +2,7 @@ package dev.tiller.controller.backup;
 
 import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.LocationOpener;
+import dev.tiller.controller.RefusalException;
 import dev.tiller.protocol.wire.BackupStorage;
 import dev.tiller.shard.RowRewriter;
 import dev.tiller.shard.replica.CutSource;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executor;
  */
 public record BackupEnvironment(
     Executor executor,
+    StorageTaskLimit taskLimit,
     LocationOpener locations,
     CutSource cuts,
     ReplicaStaging staging,
@@ -37,12 +39,43 @@ public record BackupEnvironment(
     T call(BackupLocation location) throws IOException;
   }
 
-  /** Like the other overload, with a location that is open while {@code task} runs. */
+  /** Like {@link #submitLimitedTask}, with a location that is open while {@code task} runs. */
   public <T> CompletableFuture<T> submitTask(BackupStorage storage, LocationTask<T> task) {
-    return submitTask(
+    return submitLimitedTask(
+        storage,
         () -> {
           try (BackupLocation location = locations.openLocation(storage)) {
             return task.call(location);
+          }
+        });
+  }
+
+  /** Like {@link #submitTask(BlockingTask)}, but fails at once beyond {@link #taskLimit}. */
+  public <T> CompletableFuture<T> submitLimitedTask(BackupStorage storage, BlockingTask<T> task) {
+    try {
+      taskLimit.admitTask(storage);
+    } catch (RefusalException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    return submitTask(
+        () -> {
+          try {
+            return task.call();
+          } finally {
+            taskLimit.removeTask(storage);
+          }
+        });
+  }
+
+  /** Runs {@code cleanup}, which counts towards {@link #taskLimit} but is never refused. */
+  public void submitCleanup(BackupStorage storage, Runnable cleanup) {
+    taskLimit.addTask(storage);
+    executor.execute(
+        () -> {
+          try {
+            cleanup.run();
+          } finally {
+            taskLimit.removeTask(storage);
           }
         });
   }

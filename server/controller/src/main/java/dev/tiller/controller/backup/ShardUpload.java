@@ -6,6 +6,7 @@ import dev.tiller.backup.LocationOpener;
 import dev.tiller.backup.ShardWriter;
 import dev.tiller.controller.wire.CutShard;
 import dev.tiller.controller.wire.UploadCut;
+import dev.tiller.protocol.wire.BackupStorage;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.replica.CutSource.RowCursor;
 import dev.tiller.shard.replica.CutSource.ShardCut;
@@ -34,6 +35,11 @@ public final class ShardUpload {
     this.cut = cut;
     this.writerId = writerId;
     cursor = cut.openRows();
+  }
+
+  /** Does not block. */
+  public BackupStorage getStorage() {
+    return request.getStorage();
   }
 
   /** Copies a page, and returns the written bytes. After the last, it also has the result. */
