@@ -247,6 +247,19 @@ class FlowControlTest {
   }
 
   @Test
+  void writePressureWithholdsNoGrantOfAnOldTailWithoutOutputs() {
+    createTail(3000);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    cluster.loop.advanceMs(TestCluster.TIMING.tickMs());
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(worker.commit(worker.takeOnlyGrant()).getFinalResponse().hasCommit()).isTrue();
+      worker.addCredit(1);
+    }
+  }
+
+  @Test
   void saturatedOutputQueueDoesNotSlowSendsBehindAnOldTail() {
     createTail(3000);
     cluster.getShard(BILLING).store.setWritePressure(0.55);

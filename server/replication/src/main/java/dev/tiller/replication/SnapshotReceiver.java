@@ -287,6 +287,9 @@ final class SnapshotReceiver {
       }
     }
     current.receivedBytes += batch.getSizeBytes();
+    if (current.offer.getUrgent()) {
+      host.backPressure.backgroundRate.recordUrgentWork();
+    }
     if (chunk.hasCheckpoint()) {
       ShardCheckpoint checkpoint = chunk.getCheckpoint();
       host.shardStore.putCheckpoint(batch, shard.shardId, checkpoint);

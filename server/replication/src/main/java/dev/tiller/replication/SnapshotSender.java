@@ -219,6 +219,9 @@ final class SnapshotSender {
     }
     host.metrics.snapshotBytes.increment(chunk.getSerializedSize());
     throttledChunks.add(chunk);
+    if (!node.isGroupAvailable()) {
+      host.backPressure.backgroundRate.recordUrgentWork();
+    }
     long sequence = readSequence;
     if (chunk.getUpdate()) {
       sendThrottledChunks(sequence);

@@ -127,9 +127,9 @@ final class QueueFlows {
         : Double.POSITIVE_INFINITY;
   }
 
-  /** Beside a standing backlog, ordinary deliveries and sends are limited alike. */
+  /** Beside a standing backlog, deliveries with ordinary outputs and sends are limited alike. */
   private TokenBucket.Role getDeliveryRole() {
-    return hasStandingBacklog && !amplifying
+    return hasStandingBacklog && hasOutputs && !amplifying
         ? TokenBucket.Role.ADMITTING
         : TokenBucket.Role.FINISHING;
   }

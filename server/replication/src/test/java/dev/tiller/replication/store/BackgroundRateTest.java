@@ -44,6 +44,16 @@ class BackgroundRateTest {
     assertThat(rate.getBytesPerS()).isEqualTo(8 << 20);
   }
 
+  @Test
+  void urgentWorkLiftsTheLimitForOneTick() {
+    rate.recordUrgentWork();
+    rate.updateRate(500, 100e6, 0);
+    assertThat(rate.getBytesPerS()).isGreaterThan(10_000_000_000L);
+
+    rate.updateRate(500, 100e6, 0);
+    assertThat(rate.getBytesPerS()).isEqualTo(25_000_000);
+  }
+
   /** Returns the fraction of the disk that the background work got. */
   private double runTicks(double diskBytesPerS, double logFraction, int tickCount) {
     delaysMs = new DoubleSummaryStatistics();
