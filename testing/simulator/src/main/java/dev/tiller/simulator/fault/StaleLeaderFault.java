@@ -50,7 +50,7 @@ final class StaleLeaderFault {
     scheduler.writeTrace(() -> "drain the paused " + leader + " and " + followers);
 
     cancelDrains(status);
-    while (cluster.listBrokers().size() <= cluster.getReplicaCount() + followers.size()) {
+    while (countMembers(status) <= cluster.getReplicaCount() + followers.size()) {
       cluster.addBroker();
     }
     isPaused = true;
@@ -80,6 +80,21 @@ final class StaleLeaderFault {
     cluster.setAbsentBroker(null);
     scheduler.writeTrace(() -> "resume " + leader + ", cut off for " + isolationMs + " ms");
     return isolationMs;
+  }
+
+  /**
+   * Counts the brokers that are in {@code status} or have yet to join. A removed broker keeps its
+   * ID and runs until it learns of the removal.
+   */
+  private long countMembers(ClusterStatus status) {
+    return cluster.listBrokers().stream()
+        .map(SimulatedBroker::findBroker)
+        .map(broker -> broker == null ? 0 : broker.getControlAgent().getBrokerId())
+        .filter(
+            brokerId ->
+                brokerId == 0
+                    || status.brokers().stream().anyMatch(member -> member.brokerId() == brokerId))
+        .count();
   }
 
   private void extendPause(SimulatedBroker broker) {
