@@ -19,7 +19,8 @@ import java.util.stream.Collectors;
 /**
  * Fails the seed if a shard has no working leader for {@link #MAX_STALL_MS} while a majority of its
  * voters is healthy and connected. A demoted voter does not count, but must be promoted within that
- * time once all voters are healthy and connected.
+ * time once all voters are healthy and connected. A voter that lags behind the leader's commit
+ * index counts only while its applied index does not advance.
  */
 final class StallMonitor {
   /** Covers the longest election timeout, after a leader has taken 1 s to step down. */
@@ -34,6 +35,7 @@ final class StallMonitor {
   private final Map<SimulatedBroker, Long> impairedUntilMs = new HashMap<>();
   private final List<Replica> polledReplicas = new ArrayList<>();
   private final Map<Integer, Long> maxAppliedIndexes = new HashMap<>();
+  private List<Replica> previousReplicas = List.of();
   private Map<String, Long> startTimesMsByProblem = Map.of();
   private long pollCount;
   private boolean isStopped;
@@ -58,6 +60,7 @@ final class StallMonitor {
       return;
     }
     checkShards();
+    previousReplicas = List.copyOf(polledReplicas);
     polledReplicas.clear();
     pollCount++;
     cluster.listBrokers().forEach(this::pollBroker);
@@ -166,12 +169,35 @@ final class StallMonitor {
   private boolean hasHealthyMajority(List<Replica> replicas) {
     Set<Replica> healthy =
         replicas.stream()
-            .filter(this::isHealthy)
+            .filter(replica -> isHealthy(replica) && !isCatchingUp(replica, replicas))
             .collect(Collectors.toCollection(LinkedHashSet::new));
     return Sets.powerSet(healthy).stream()
         .map(List::copyOf)
         .anyMatch(
             group -> !group.isEmpty() && isMajority(group.get(0), group) && canElectLeader(group));
+  }
+
+  /**
+   * Returns whether {@code follower} lags behind a leader and has applied entries since the last
+   * poll. No quorum that needs it can commit until it has them all, which takes one round trip per
+   * Raft window.
+   */
+  private boolean isCatchingUp(Replica follower, List<Replica> replicas) {
+    ReplicaStatus status = follower.status();
+    return replicas.stream()
+            .map(Replica::status)
+            .anyMatch(
+                leader ->
+                    leader.role() == ReplicaStatus.Role.LEADER
+                        && leader.term() == status.term()
+                        && leader.laggingFollowerIds().contains(follower.brokerId())
+                        && leader.appliedIndex() > status.appliedIndex())
+        && previousReplicas.stream()
+            .anyMatch(
+                previous ->
+                    previous.brokerId() == follower.brokerId()
+                        && previous.status().shardId() == status.shardId()
+                        && previous.status().appliedIndex() < status.appliedIndex());
   }
 
   /** An uncommitted promotion may have been committed elsewhere, so it enlarges the quorum. */
