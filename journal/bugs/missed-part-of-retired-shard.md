@@ -21,5 +21,9 @@ An order of a later attempt may come from a stale cache, and stores nothing. The
 
 **Open.** A directory of release 0.4 that has missed the splits gets its origin only after them, and so still counts as empty.
 
+**Also open: a replaced disk.** The simulator found it with seed 44013297 on 17658bf9. A broker with an erased disk joined through its peers while the controller had no leader, was verified in every shard, and crashed 0.44 s
+after it joined, while its fetch of the origin waited for a retry. It missed three splits and a merge, another disk was erased, and the last part had two empty voters. No data is lost, but the shard waits for an operator.
+No fix was tried. The replicas cannot wait for the origin, because the controller's election may need one of them. `replacedDiskThatCrashedBeforeItsFirstFetchIsNoLostDisk` is expected to fail.
+
 **Tests.** `MissedMergeScenarioTest.brokerThatMissedAPartOfARetiredShardIsNoLostDisk` and `brokerThatHasBeenDownSinceTheInitIsNoLostDisk`; `MissingReplicaTest.partWhoseOfferComesFirstIsNoLostDiskAfterARestart` and
 `missedShardIsNoLostDiskOnlyIfItIsNewerThanTheDiskAndHasTheBrokerAsAVoter`; `ShardMergeTest.onlyAnErasedDiskCountsLaterShardsAsPossiblyLost`.

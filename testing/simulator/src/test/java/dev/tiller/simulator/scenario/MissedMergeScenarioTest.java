@@ -1,5 +1,6 @@
 package dev.tiller.simulator.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -79,6 +80,41 @@ class MissedMergeScenarioTest {
     absent.crashProcess(false);
     deleteDiskOrigin();
     missMergeAndLoseSecondDisk();
+  }
+
+  @Test
+  void replacedDiskThatMissedAMergeIsNoLostDisk() {
+    replaceDiskAndCrash(0);
+    missMergeAndLoseSecondDisk();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replaced disk can be verified before the controller has given it an origin",
+      withExceptions = AssertionError.class)
+  void replacedDiskThatCrashedBeforeItsFirstFetchIsNoLostDisk() {
+    replaceDiskAndCrash(20_000);
+    missMergeAndLoseSecondDisk();
+  }
+
+  /** Until the crash, each request of a broker to the controller takes {@code delayMs}. */
+  private void replaceDiskAndCrash(int delayMs) {
+    startCluster(SHORT_LOG_SETTINGS);
+    createQueues();
+    absent.crashProcess(false);
+    absent.getDisk().eraseData();
+    cluster
+        .getNetwork()
+        .setRequestDelayFunction(
+            body ->
+                ProtobufRequest.unwrapRequest(body).getController().hasInternal() ? delayMs : 0);
+    absent.startProcess();
+    scheduler.runForMs(15_000);
+    // An AssertionError here would count as the expected failure.
+    checkState(new ReplicaInspector(cluster).areAllVotersVerified(), "a voter is unverified");
+    absent.crashProcess(false);
+    cluster.getNetwork().setRequestDelayFunction(body -> 0);
+    scheduler.runForMs(delayMs);
   }
 
   /** The store has two copies of each local record. */
