@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -162,7 +163,9 @@ final class StallMonitor {
                 isCommittingLeader(leader.status())
                     && isMajority(
                         leader,
-                        replicas.stream().filter(other -> areConnected(leader, other)).toList()));
+                        replicas.stream()
+                            .filter(other -> canExchangeFrames(leader, other))
+                            .toList()));
   }
 
   /** Each pair must be connected: the only voter that reaches all others may have a shorter log. */
@@ -240,12 +243,22 @@ final class StallMonitor {
         > voterIds.size();
   }
 
+  /** New connections work as soon as the latest block of a path ends. */
+  private boolean canExchangeFrames(Replica first, Replica second) {
+    return areConnected(first, second, cluster.getNetwork()::isPathHoldingNewFrames);
+  }
+
   private boolean areConnected(Replica first, Replica second) {
+    return areConnected(first, second, cluster.getNetwork()::isPathBlocked);
+  }
+
+  private boolean areConnected(
+      Replica first, Replica second, BiPredicate<String, String> isBlocked) {
     String firstHost = first.machine().getProcess().getHost();
     String secondHost = second.machine().getProcess().getHost();
     return acceptsConnections(first)
         && acceptsConnections(second)
-        && !cluster.getNetwork().isPathBlocked(firstHost, secondHost)
-        && !cluster.getNetwork().isPathBlocked(secondHost, firstHost);
+        && !isBlocked.test(firstHost, secondHost)
+        && !isBlocked.test(secondHost, firstHost);
   }
 }
