@@ -14,14 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
  * Fails the seed if a shard has no working leader for {@link #MAX_STALL_MS} while a majority of its
  * voters is healthy and connected. A demoted voter does not count, but must be promoted within that
- * time once all voters are healthy and connected. A voter that lags behind the leader's commit
- * index counts only while its applied index does not advance.
+ * time once all voters are healthy and connected.
  */
 final class StallMonitor {
   /** Covers the longest election timeout, after a leader has taken 1 s to step down. */
@@ -36,7 +34,6 @@ final class StallMonitor {
   private final Map<SimulatedBroker, Long> impairedUntilMs = new HashMap<>();
   private final List<Replica> polledReplicas = new ArrayList<>();
   private final Map<Integer, Long> maxAppliedIndexes = new HashMap<>();
-  private List<Replica> previousReplicas = List.of();
   private Map<String, Long> startTimesMsByProblem = Map.of();
   private long pollCount;
   private boolean isStopped;
@@ -61,7 +58,6 @@ final class StallMonitor {
       return;
     }
     checkShards();
-    previousReplicas = List.copyOf(polledReplicas);
     polledReplicas.clear();
     pollCount++;
     cluster.listBrokers().forEach(this::pollBroker);
@@ -163,44 +159,19 @@ final class StallMonitor {
                 isCommittingLeader(leader.status())
                     && isMajority(
                         leader,
-                        replicas.stream()
-                            .filter(other -> canExchangeFrames(leader, other))
-                            .toList()));
+                        replicas.stream().filter(other -> areConnected(leader, other)).toList()));
   }
 
   /** Each pair must be connected: the only voter that reaches all others may have a shorter log. */
   private boolean hasHealthyMajority(List<Replica> replicas) {
     Set<Replica> healthy =
         replicas.stream()
-            .filter(replica -> isHealthy(replica) && !isCatchingUp(replica, replicas))
+            .filter(this::isHealthy)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     return Sets.powerSet(healthy).stream()
         .map(List::copyOf)
         .anyMatch(
             group -> !group.isEmpty() && isMajority(group.get(0), group) && canElectLeader(group));
-  }
-
-  /**
-   * Returns whether {@code follower} lags behind a leader and has applied entries since the last
-   * poll. No quorum that needs it can commit until it has them all, which takes one round trip per
-   * Raft window.
-   */
-  private boolean isCatchingUp(Replica follower, List<Replica> replicas) {
-    ReplicaStatus status = follower.status();
-    return replicas.stream()
-            .map(Replica::status)
-            .anyMatch(
-                leader ->
-                    leader.role() == ReplicaStatus.Role.LEADER
-                        && leader.term() == status.term()
-                        && leader.laggingFollowerIds().contains(follower.brokerId())
-                        && leader.appliedIndex() > status.appliedIndex())
-        && previousReplicas.stream()
-            .anyMatch(
-                previous ->
-                    previous.brokerId() == follower.brokerId()
-                        && previous.status().shardId() == status.shardId()
-                        && previous.status().appliedIndex() < status.appliedIndex());
   }
 
   /** An uncommitted promotion may have been committed elsewhere, so it enlarges the quorum. */
@@ -243,22 +214,12 @@ final class StallMonitor {
         > voterIds.size();
   }
 
-  /** New connections work as soon as the latest block of a path ends. */
-  private boolean canExchangeFrames(Replica first, Replica second) {
-    return areConnected(first, second, cluster.getNetwork()::isPathHoldingNewFrames);
-  }
-
   private boolean areConnected(Replica first, Replica second) {
-    return areConnected(first, second, cluster.getNetwork()::isPathBlocked);
-  }
-
-  private boolean areConnected(
-      Replica first, Replica second, BiPredicate<String, String> isBlocked) {
     String firstHost = first.machine().getProcess().getHost();
     String secondHost = second.machine().getProcess().getHost();
     return acceptsConnections(first)
         && acceptsConnections(second)
-        && !isBlocked.test(firstHost, secondHost)
-        && !isBlocked.test(secondHost, firstHost);
+        && !cluster.getNetwork().isPathBlocked(firstHost, secondHost)
+        && !cluster.getNetwork().isPathBlocked(secondHost, firstHost);
   }
 }

@@ -111,12 +111,6 @@ public final class SimulatedNetwork implements Network {
         && scheduler.getNowNanos() < getPath(sourceHost, targetHost).maxBlockedUntilNanos;
   }
 
-  /** Unlike {@link #isPathBlocked}, ignores a block that a shorter one has replaced. */
-  public boolean isPathHoldingNewFrames(String sourceHost, String targetHost) {
-    return !sourceHost.equals(targetHost)
-        && scheduler.getNowNanos() < getPath(sourceHost, targetHost).blockedUntilNanos;
-  }
-
   public boolean isRefusingConnections(String host) {
     return refusingHosts.contains(host);
   }
