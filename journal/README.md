@@ -6,7 +6,9 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 
 | File | Subject |
 |---|---|
+| [admission-by-delay.md](admission-by-delay.md) | Admitting sends by the delay of their work |
 | [attribution.md](attribution.md) | Attributing latency |
+| [background-rate.md](background-rate.md) | Background work that yields to the log |
 | [backlog-order.md](backlog-order.md) | The order and the rate at which a backlog drains |
 | [backup-and-restore.md](backup-and-restore.md) | Writing and restoring backups |
 | [backup-cut.md](backup-cut.md) | A consistent cut for backups |
@@ -64,6 +66,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [metadata-distribution.md](metadata-distribution.md) | Distributing metadata |
 | [one-write-commit.md](one-write-commit.md) | A commit with one write of the body |
 | [outbox.md](outbox.md) | The outbox |
+| [overload-at-full-size.md](overload-at-full-size.md) | Overload on separate machines |
 | [overload-collapse.md](overload-collapse.md) | Why an overload collapsed |
 | [packets.md](packets.md) | Packets per commit |
 | [partial-failures.md](partial-failures.md) | Missing links, slow handshakes and slow brokers |
