@@ -57,6 +57,10 @@ A model tester that had not written the change found four bugs, all before a rel
 | Large outputs, or leaders of release 0.4, drove other shards' sends to the minimum. So were the deliveries of an old backlog. | They fill the log whatever the delay, and the controller integrated for ever. | A shard keeps a quarter of its share of the log. Deliveries without outputs are not limited. | `AdmissionRateTest`, `FlowControlTest` |
 | Syncs of 50 ms halved the rate of an idle disk. | The batch in the disk counted as waiting. | The latency of a sync is estimated and subtracted. | `SyncLatencyTest` |
 
+A second tester showed that the share of the log was not enough: beside four queues with outputs of 64 KB on disks of 40 MB/s, a queue saved 39 to 137 of 500 sends/s. Grants that prepay large outputs now obey the admission rate too,
+and it saves them all. That change came after the timings below and the runs on separate machines, whose workloads have no such outputs.
+In one run each at half scale, `many-outputs` was unchanged, but the longest stall of `backlog-outputs` rose from 1.5 to 8.0 s. Release 0.4 had 3 to 10 s there, and sends that time out are worse, so it stays.
+
 A minimum over a window was rejected for that latency, by reasoning: under a steady overload no flush is small, so the minimum would follow the target upwards.
 
 Under overload with kills, pauses, partitions, power losses and an upgrade, the tester saw no loss, duplicate or reordering in 1.3 million messages. Replicas that lagged did not catch up while the overload lasted, as in release 0.4.

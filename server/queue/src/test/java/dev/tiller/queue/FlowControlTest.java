@@ -175,6 +175,21 @@ class FlowControlTest {
     assertThat(worker.takeGrants()).isEmpty();
   }
 
+  @Test
+  void amplifyingQueueWaitsForTheAdmissionRate() {
+    TestWorker worker = commitOutputs(300, 300);
+    cluster.getShard(DISPATCH).store.setWriteDelayMs(200);
+    for (int sampleCount = 0; sampleCount < 4; sampleCount++) {
+      sendSmallMessage(DISPATCH);
+      cluster.loop.advanceMs(50);
+    }
+
+    worker.addCredit(5);
+    cluster.loop.advanceMs(500);
+
+    assertThat(worker.takeGrants()).hasSize(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1, 300", "300, 1, 300", "300, 300, 1"})
   void grantsPayNoExcessUnlessTheLastTwoCommitsAmplified(

@@ -47,6 +47,10 @@ final class Prepayments {
     }
   }
 
+  boolean isPrepaying() {
+    return expectedExcessBytes > 0;
+  }
+
   boolean isActive() {
     return remainingTicks > 0;
   }

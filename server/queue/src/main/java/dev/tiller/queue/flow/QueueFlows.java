@@ -127,9 +127,9 @@ final class QueueFlows {
         : Double.POSITIVE_INFINITY;
   }
 
-  /** Beside a standing backlog, deliveries with ordinary outputs and sends are limited alike. */
+  /** Deliveries that amplify, or turn a standing backlog into outputs, add work as sends do. */
   private TokenBucket.Role getDeliveryRole() {
-    return hasStandingBacklog && hasOutputs && !amplifying
+    return prepayments.isPrepaying() || (hasStandingBacklog && hasOutputs)
         ? TokenBucket.Role.ADMITTING
         : TokenBucket.Role.FINISHING;
   }

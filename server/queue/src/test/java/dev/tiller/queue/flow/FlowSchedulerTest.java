@@ -156,6 +156,20 @@ class FlowSchedulerTest {
   }
 
   @Test
+  void firstItemOfALightFlowWaitsForFewTurns() {
+    store.setWritePressure(0.5);
+    for (int count = 0; count < 100; count++) {
+      startFlow(1000, ROUND_BYTES);
+    }
+    loop.advanceMs(1000);
+
+    TokenBucket lightFlow = startFlow(1, 1000);
+    loop.advanceMs(5);
+
+    assertThat(startedItems).contains(lightFlow);
+  }
+
+  @Test
   void pausedFlowResumesAndClosedFlowDoesNot() {
     TokenBucket pausedFlow = startFlow(3, ROUND_BYTES);
     pausedFlow.setPaused(true);
