@@ -73,4 +73,39 @@ Under overload with kills, pauses, partitions, power losses and an upgrade, the 
 - An overload's excess waits in the producers, and no longer in the brokers.
 - From feature level 5, six bits of a peer frame's header carry the delay. `TransferResponse` has one more field, which release 0.4 ignores.
 
-MEASUREMENTS
+## Measurements
+
+Unless stated, release 0.4 (33602f05) and the change alternated three times on an idle machine of 32 cores. Every run verified all effects.
+
+| Case | Measure | Release 0.4 | The change | Target |
+|---|---|---|---|---|
+| The case above, 4 cores per broker, 44b961c7 | The worse overload step, % of the limit | 43, 43, 39 | 93, 94, 94 | 85 |
+| | p99 of the first step, ms | 81,265, 3,129, 2,884 | 112, 129, 108 | 250 |
+| | p99 of the last step, ms | 37,749, 25,559, 31,195 | 153, 128, 153 | 1,000 |
+| `freight-peak.json`, five brokers on one real disk, 28f853cc | Thousand commits/s of 130 offered | 88, 69, 71 | 130, 110, 110 | |
+| | p99 in the third step of 12 s back at 70, ms | 28,836, 19,005, 19,792 | 172, 135, 195 | Recovers |
+| `freight.json`, three brokers on one real disk, 28f853cc | p99 of two steps of 10 s at 160,000, ms | 73, 67; 106, 51; 67, 65 | 62, 54; 76, 53; 74, 62 | |
+| | CPU per commit there, µs | 50 to 52 | 50 to 53 | |
+| | Thousand commits/s of 290 offered | 256, 259, 273 | 264, 259, 262 | No worse |
+| | **Of 400 offered** | 264, 286, 269 | **209, 222, 226** | No worse |
+| `cold-drain` at half scale, 87b9e3bd | Live sends' p99, ms | 840, 311, 635 | No result, 232, 176 | 250 |
+| | Thousand commits/s | 58, 100, 66 | No result, 131, 153 | |
+
+The first drain of 87b9e3bd printed nothing; that commit had the bug that halts a broker. The host withheld CPU time from most of the drains, above all from the first and third of release 0.4.
+
+**With 1.5 times the peak on three brokers that lack CPU time, the change loses a fifth.** 87b9e3bd, which ignores the wait of grants, reached 270 and 234 thousand there, against 257 and 248 before. So we suspect that signal:
+these workers have credit, their grants wait for rounds, and each queue's quota already bounds that backlog. Counting only grants that waited for credit is the next thing to try. The change stays, because
+it gains 26% on [200 brokers](overload-at-full-size.md) and more than doubles the rate on saturated disks.
+
+The variants ran on 3 cores per broker, beside other work on other cores, with steps of 12 s. Release 0.4 ran once, between the first two runs of 28f853cc.
+
+| Variant | The worse overload step, % of the limit: release 0.4 | The change | p99 in the third step back at 70%, ms: release 0.4 | The change |
+|---|---|---|---|---|
+| Disks of 60 MB/s | 33 | 100, 99, 97 | 41,943 | 167, 182, 202 |
+| Disks of 250 MB/s | 34 | 80, 80, 82 | 31,457 | 119, 124, 123 |
+| `freight.json` | 81 | 114, 113, 112 | 93 | 43, 30, 36 |
+| 20,000 queues | 30 | 87, 89, 91 | 30,802 | 8,389, 130, 119 |
+
+The host withheld 473 CPU seconds from the run that had 8,389 ms. At 250 MB/s the disks were 82 to 85% busy, and we did not find what else limited them. `freight.json` exceeds 100% because its commits cost 7 KB.
+
+Not measured: five minutes of `freight.json`, `freight-lag.json`, the peaks of the other workloads, the stalls of a failover, and a backup under load.

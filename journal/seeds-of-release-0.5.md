@@ -32,3 +32,19 @@ Four more seeds failed on a2c8080b:
 ## Tests on a loaded machine
 
 At a load average of 260 on 32 cores, 18 system tests of 584ce678 failed, mostly with timeouts of 8 s. The brokers' logs were not kept.
+
+## Later campaigns
+
+The seeds 42000001 to 42020000 ran on a2c8080b. Seed 42007984 found an output that a restored backup held twice, and 42006251 and 42011663 found stalls. All three are fixed. Seed 42006841 waits for a lagging follower.
+
+The seeds 44000001 to 44020000 ran on commits from e69d2338 to bb7e207e. None gave a wrong answer.
+
+| Seed, commit | Failure | State |
+|---|---|---|
+| 44002563, 28f853cc | A fault counted a removed broker. | An [error of the simulator](bugs/simulated-drain-counts-removed-broker.md) |
+| 44007637, 28f853cc | A shard waited 7.4 s for a lagging voter, whose entries a congested link dropped. | Open |
+| 44013297, 17658bf9 | A replaced disk crashed before it had its origin, missed a merge, and later counted as empty. | Open, with a test in `MissedMergeScenarioTest` |
+| 44014094, 17658bf9 | A new leader waited 4 s for the catalog. Its connection to a relaying broker was probably held by an earlier fault. | Open |
+
+The commits 17658bf9 and bb7e207e exempted the second and the fourth case from the check for stalls. Both were reverted, because those shards really served nothing.
+The last 8,000 seeds ran with one or both exemptions, so they may hide more such waits.
