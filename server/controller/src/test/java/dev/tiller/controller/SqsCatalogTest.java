@@ -146,17 +146,32 @@ class SqsCatalogTest {
   }
 
   @Test
-  void repeatedStartPassesTheCursorToItsOwnRunner() {
+  void repeatedStartTakesOverOnlyBeforeTheFirstCursorIsReported() {
     cluster.createQueue("q");
     cluster.executeRequest(createTaskChange(Action.START, createTask(1, 1)));
-    cluster.executeRequest(createTaskChange(Action.REPORT, createTask(1, 1).setCursor("first")));
     cluster.executeRequest(createTaskChange(Action.START, createTask(1, 2)));
+    cluster.executeRequest(createTaskChange(Action.REPORT, createTask(1, 2).setCursor("first")));
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 3)));
     cluster.executeRequest(createTaskChange(Action.REPORT, createTask(1, 1).setCursor("stale")));
 
     assertThat(getQueue().getMoveTasksList())
         .singleElement()
         .returns(2L, MoveTask::getRunnerId)
         .returns("first", MoveTask::getCursor);
+  }
+
+  @Test
+  void cancellationAfterARepeatedStartWaitsForTheRunnerThatMovesMessages() {
+    cluster.createQueue("q");
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 1)));
+    cluster.executeRequest(createTaskChange(Action.REPORT, createTask(1, 1).setCursor("first")));
+    cluster.executeRequest(createTaskChange(Action.START, createTask(1, 2)));
+    cluster.executeRequest(createTaskChange(Action.CANCEL, createTask(1, 0)));
+
+    cluster.executeRequest(
+        createTaskChange(Action.REPORT, createTask(1, 2).setStatus(Status.CANCELLED)));
+
+    assertThat(getQueue().getMoveTasks(0).getStatus()).isEqualTo(Status.CANCELLING);
   }
 
   /** Only the runner that may be in a step can report that no more messages move. */

@@ -11,11 +11,15 @@ import dev.tiller.protocol.wire.MoveTask.Status;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one move task as a redrive, and reports to the catalog after each step. The report's answer
  * says whether the task was cancelled or has passed to another runner. Steps do not overlap.
+ *
+ * <p>The first step only obtains a cursor. Its report keeps the task from passing to another
+ * runner, so at most one runner moves messages.
  */
 final class MoveTaskRunner {
   private static final long STEP_INTERVAL_MS = 1000;
@@ -25,8 +29,8 @@ final class MoveTaskRunner {
 
   private static final int MAX_CONSECUTIVE_FAILURES = 8;
 
-  private final TillerClient client;
-  private final String source;
+  private final Function<RedriveOptions, CompletableFuture<RedriveResult>> redrive;
+  private final Function<MoveTask.Builder, CompletableFuture<MoveTask>> reporter;
   private final long runnerId;
   private final MoveTask.Builder progress = MoveTask.newBuilder();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
@@ -34,9 +38,23 @@ final class MoveTaskRunner {
   private int reportFailureCount;
   private String skipReason = "another consumer had received them";
 
+  /** The cursor of the last request that had an unknown outcome, and may thus still run. */
+  private @Nullable String unresolvedCursor;
+
   MoveTaskRunner(TillerClient client, String source, long runnerId) {
-    this.client = client;
-    this.source = source;
+    this(
+        options ->
+            client.getAdminClient().getMessageAdmin().redriveMessages(source, options, count -> {}),
+        task -> changeTask(new ProtocolCalls(client), source, ChangeMoveTask.Action.REPORT, task),
+        runnerId);
+  }
+
+  MoveTaskRunner(
+      Function<RedriveOptions, CompletableFuture<RedriveResult>> redrive,
+      Function<MoveTask.Builder, CompletableFuture<MoveTask>> reporter,
+      long runnerId) {
+    this.redrive = redrive;
+    this.reporter = reporter;
     this.runnerId = runnerId;
   }
 
@@ -66,29 +84,34 @@ final class MoveTaskRunner {
   }
 
   private void onRecord(MoveTask record, long delayMs) {
-    if (record.getRunnerId() == runnerId && record.getStatus() == Status.RUNNING) {
-      schedule(delayMs, this::runStep);
-    } else if (record.getRunnerId() == runnerId && record.getStatus() == Status.CANCELLING) {
+    Status status = record.getStatus();
+    if (record.getRunnerId() != runnerId
+        || (status != Status.RUNNING && status != Status.CANCELLING)) {
+      ended.complete(null);
+    } else if (status == Status.RUNNING) {
+      int rate = progress.getMaxMessagesPerS();
+      long maxCount = rate == 0 ? Long.MAX_VALUE : rate;
+      schedule(delayMs, () -> runStep(progress.getCursor().isEmpty() ? 0 : maxCount));
+    } else if (progress.getCursor().equals(unresolvedCursor)) {
+      // The repetition gets that request's receipt, or stores one that makes it a duplicate.
+      schedule(delayMs, () -> runStep(1));
+    } else {
       progress.setStatus(Status.CANCELLED);
       sendReport(0);
-    } else {
-      ended.complete(null);
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles every outcome.
-  private void runStep() {
-    int rate = progress.getMaxMessagesPerS();
+  private void runStep(long maxCount) {
+    boolean isRateLimited = maxCount > 0 && progress.getMaxMessagesPerS() > 0;
     RedriveOptions options =
         new RedriveOptions(
             progress.getTargetQueue().isEmpty() ? null : progress.getTargetQueue(),
-            rate == 0 ? Long.MAX_VALUE : rate,
+            maxCount,
             progress.getCursor().isEmpty() ? null : progress.getCursor(),
             STEP_TIMEOUT);
-    client
-        .getAdminClient()
-        .getMessageAdmin()
-        .redriveMessages(source, options, count -> {})
+    redrive
+        .apply(options)
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
@@ -96,7 +119,7 @@ final class MoveTaskRunner {
               } else {
                 recordFailure(SqsException.fromFailure(failure));
               }
-              sendReport(rate > 0 || stepFailureCount > 0 ? STEP_INTERVAL_MS : 0);
+              sendReport(isRateLimited || stepFailureCount > 0 ? STEP_INTERVAL_MS : 0);
             });
   }
 
@@ -128,6 +151,9 @@ final class MoveTaskRunner {
   }
 
   private void recordFailure(SqsException failure) {
+    if (failure.getError() == SqsError.INTERNAL_FAILURE && !progress.getCursor().isEmpty()) {
+      unresolvedCursor = progress.getCursor();
+    }
     if (!isTransient(failure) || ++stepFailureCount == MAX_CONSECUTIVE_FAILURES) {
       progress.setStatus(Status.FAILED).setFailureReason(failure.getMessage());
     }
@@ -136,7 +162,8 @@ final class MoveTaskRunner {
   /** If no report succeeds, the controller marks the task as failed after its timeout. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles every outcome.
   private void sendReport(long nextStepDelayMs) {
-    changeTask(new ProtocolCalls(client), source, ChangeMoveTask.Action.REPORT, progress)
+    reporter
+        .apply(progress)
         .whenComplete(
             (record, failure) -> {
               if (failure == null) {

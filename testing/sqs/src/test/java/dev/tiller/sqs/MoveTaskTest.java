@@ -93,7 +93,6 @@ class MoveTaskTest {
 
     RawCaller.callAction("StartMessageMoveTask", body, header);
 
-    // The new runner may also skip a message that the old one is moving.
     assertThat(awaitStatus("FAILED").failureReason()).matches("2[01] messages were not moved.*");
   }
 

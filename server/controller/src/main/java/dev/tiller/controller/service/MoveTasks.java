@@ -88,9 +88,9 @@ final class MoveTasks {
     MoveTask given = request.getTask();
     return switch (request.getAction()) {
       // The gateway of an earlier attempt may never have learned that the task exists.
-      // Only the present runner can end a cancellation, since it may be in a step.
+      // A runner moves messages once it has reported a cursor, and only it knows when they stop.
       case START ->
-          task.getStatus() == Status.CANCELLING
+          task.getStatus() == Status.CANCELLING || !task.getCursor().isEmpty()
               ? task
               : task.toBuilder().setRunnerId(given.getRunnerId()).setReportedAtMs(nowMs).build();
       case REPORT ->
