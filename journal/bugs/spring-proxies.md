@@ -20,7 +20,4 @@ A `nack` before the exception is kept. Otherwise advice that swallows the except
 
 **Cost.** One small object per advisor and call, for listeners with a proxy and a `Transaction`. An application's own retry aspect behind a frozen, opaque or scoped proxy is not detected.
 
-**Open.** With lazy initialization, a listener whose `@Bean` method returns an interface is not started. Only creating the bean shows its class, and creating all such beans would defeat that setting.
-`lazyListenerThatIsDeclaredAsAnInterfaceStarts` is expected to fail.
-
 **Tests.** `TillerListenerTest`: `callsThatAdviceRetriesCommitNothing` and `invalidListenerFailsTheStartAndIsNamed`.

@@ -8,6 +8,6 @@
 
 **Rejected.** Adding it to every proxied method with that parameter. A listener may catch a service's exception and rely on what it has staged, and an unrelated aspect would then discard that.
 
-**Remaining.** The starter cannot see a retry loop in the application's code, a transaction that is passed inside another object, or the advice of a frozen or opaque proxy.
+**Remaining.** The starter cannot see [a retry loop in the application's code](spring-retry-without-rollback.md), or a transaction that is passed inside another object.
 
 **Test.** `TillerListenerTest.callsThatAdviceRetriesCommitNothing` with `CallsRetriedService`.

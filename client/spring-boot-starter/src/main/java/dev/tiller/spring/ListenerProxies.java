@@ -10,6 +10,7 @@ import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.interceptor.AsyncExecutionInterceptor;
 import org.springframework.aop.support.AopUtils;
+import org.springframework.core.DecoratingProxy;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.scheduling.annotation.Async;
@@ -24,7 +25,7 @@ final class ListenerProxies {
 
   /** Throws {@link IllegalArgumentException} if the proxies of {@code bean} are not supported. */
   static void prepareProxies(Object bean, Method method) {
-    Class<?> targetClass = AopProxyUtils.ultimateTargetClass(bean);
+    Class<?> targetClass = findTargetClass(bean);
     checkSynchronous(
         method.getReturnType() == void.class
             && !AnnotatedElementUtils.hasAnnotation(method, Async.class)
@@ -37,7 +38,7 @@ final class ListenerProxies {
       }
     }
     if (hasTransaction(method)
-        && !addRollbacks(bean, method)
+        && (!addRollbacks(bean, method) || findInnermostObject(bean) instanceof Advised)
         && hasRetryAnnotation(method, targetClass)) {
       throw new IllegalArgumentException(
           "a retry through a frozen, opaque or scoped proxy would commit the outputs of failed calls");
@@ -45,7 +46,8 @@ final class ListenerProxies {
   }
 
   /**
-   * Adds a {@link RollbackInterceptor} to each proxy of {@code bean}. Returns whether all have it.
+   * Adds a {@link RollbackInterceptor} to each proxy of {@code bean}. Returns false if one is
+   * frozen or opaque.
    */
   static boolean addRollbacks(Object bean, Method method) {
     boolean isCovered = true;
@@ -54,12 +56,25 @@ final class ListenerProxies {
       if (proxy.isFrozen()) {
         isCovered = false;
       } else {
-        new RollbackInterceptor(method).addToProxy(proxy);
+        new RollbackInterceptor(findTargetClass(bean), method).addToProxy(proxy);
       }
       target = AopProxyUtils.getSingletonTarget(proxy);
     }
-    // A scoped proxy has no singleton target, and an opaque one hides its advisors.
-    return isCovered && target != null && !AopUtils.isAopProxy(target);
+    return isCovered && !AopUtils.isAopProxy(target);
+  }
+
+  /** Returns the class behind all proxies of {@code bean}, including an opaque one. */
+  static Class<?> findTargetClass(Object bean) {
+    Object innermost = findInnermostObject(bean);
+    return innermost instanceof DecoratingProxy proxy
+        ? proxy.getDecoratedClass()
+        : AopProxyUtils.ultimateTargetClass(innermost);
+  }
+
+  /** Returns the target of {@code bean}, or the scoped or opaque proxy that hides it. */
+  private static Object findInnermostObject(Object bean) {
+    Object target = AopProxyUtils.getSingletonTarget(bean);
+    return target == null ? bean : findInnermostObject(target);
   }
 
   static boolean hasTransaction(Method method) {

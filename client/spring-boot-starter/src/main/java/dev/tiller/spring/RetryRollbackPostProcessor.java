@@ -1,13 +1,13 @@
 package dev.tiller.spring;
 
-import org.springframework.aop.framework.Advised;
-import org.springframework.aop.framework.AopProxyUtils;
+import java.lang.reflect.Method;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.factory.config.SmartInstantiationAwareBeanPostProcessor;
 import org.springframework.util.ReflectionUtils;
 
 /**
- * Prepares the retried methods of any bean to which a listener may pass its transaction. It has no
- * order, so it follows the post-processors that create proxies.
+ * Prepares or refuses the retried methods of any bean to which a listener may pass its transaction.
+ * It has no order, so it follows the post-processors that create proxies.
  */
 final class RetryRollbackPostProcessor implements SmartInstantiationAwareBeanPostProcessor {
   /** A bean in a dependency cycle gets its proxy here, and has none after its initialization. */
@@ -18,15 +18,23 @@ final class RetryRollbackPostProcessor implements SmartInstantiationAwareBeanPos
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
-    if (bean instanceof Advised) {
-      Class<?> targetClass = AopProxyUtils.ultimateTargetClass(bean);
+    if (AopUtils.isAopProxy(bean)) {
+      Class<?> targetClass = ListenerProxies.findTargetClass(bean);
       ReflectionUtils.doWithMethods(
           targetClass,
-          method -> ListenerProxies.addRollbacks(bean, method),
+          method -> prepareMethod(bean, method),
           method ->
               ListenerProxies.hasTransaction(method)
                   && ListenerProxies.hasRetryAnnotation(method, targetClass));
     }
     return bean;
+  }
+
+  private static void prepareMethod(Object bean, Method method) {
+    if (!ListenerProxies.addRollbacks(bean, method)) {
+      throw new IllegalStateException(
+          "a retry of %s through a frozen or opaque proxy would commit the outputs of failed calls"
+              .formatted(method));
+    }
   }
 }

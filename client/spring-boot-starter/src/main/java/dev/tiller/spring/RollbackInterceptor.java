@@ -9,13 +9,14 @@ import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.framework.Advised;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 
 /**
  * Discards what a failed call of {@code listener} has staged, before the surrounding advice retries
  * the call or handles its exception.
  */
-record RollbackInterceptor(Method listener) implements MethodInterceptor {
+record RollbackInterceptor(Class<?> targetClass, Method listener) implements MethodInterceptor {
   /** Adds it behind each advisor, since advice can fail after the method has returned. */
   void addToProxy(Advised proxy) {
     Advisor[] advisors = proxy.getAdvisors();
@@ -47,9 +48,14 @@ record RollbackInterceptor(Method listener) implements MethodInterceptor {
     return invocation.proceed();
   }
 
-  /** The proxy's method may be that of an interface. */
+  /** The proxy's method may be that of an interface, with erased parameter types. */
   private boolean isListener(Method method) {
     return method.getName().equals(listener.getName())
-        && Arrays.equals(method.getParameterTypes(), listener.getParameterTypes());
+        && (hasListenersParameters(method)
+            || hasListenersParameters(AopUtils.getMostSpecificMethod(method, targetClass)));
+  }
+
+  private boolean hasListenersParameters(Method method) {
+    return Arrays.equals(method.getParameterTypes(), listener.getParameterTypes());
   }
 }

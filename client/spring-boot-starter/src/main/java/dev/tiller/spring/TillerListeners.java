@@ -4,6 +4,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.Worker;
 import dev.tiller.client.WorkerBuilder;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
 import org.springframework.aop.scope.ScopedProxyUtils;
+import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.convert.DurationStyle;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.core.MethodIntrospector;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.AnnotationUtils;
+import org.springframework.util.function.SingletonSupplier;
 
 /**
  * Runs one worker for each {@link TillerListener} method. They start after all other beans, and
@@ -84,8 +87,10 @@ public final class TillerListeners implements SmartLifecycle {
 
   private List<Supplier<Worker>> prepareWorkers() {
     List<Supplier<Worker>> starters = new ArrayList<>();
+    Supplier<List<Class<?>>> listenerClasses =
+        SingletonSupplier.of(() -> ListenerClassScanner.findListenerClasses(beans));
     for (String name : beans.getBeanNamesForType(Object.class)) {
-      Class<?> type = AutoProxyUtils.determineTargetClass(beans, name);
+      Class<?> type = findBeanClass(name, listenerClasses);
       if (type != null
           && !ScopedProxyUtils.isScopedTarget(name)
           && AnnotationUtils.isCandidateClass(type, TillerListener.class)) {
@@ -96,6 +101,29 @@ public final class TillerListeners implements SmartLifecycle {
       }
     }
     return starters;
+  }
+
+  /** Creates a lazy bean whose declared type is a supertype of one of {@code listenerClasses}. */
+  private @Nullable Class<?> findBeanClass(String name, Supplier<List<Class<?>>> listenerClasses) {
+    Class<?> type = AutoProxyUtils.determineTargetClass(beans, name);
+    if (type == null) {
+      return null;
+    }
+    boolean needsInstance =
+        beans.containsSingleton(name)
+            ? Proxy.isProxyClass(type)
+            : isLazyFactoryMethodBean(name)
+                && listenerClasses.get().stream()
+                    .anyMatch(candidate -> candidate != type && type.isAssignableFrom(candidate));
+    return needsInstance ? ListenerProxies.findTargetClass(beans.getBean(name)) : type;
+  }
+
+  private boolean isLazyFactoryMethodBean(String name) {
+    if (!beans.containsBeanDefinition(name)) {
+      return false;
+    }
+    BeanDefinition definition = beans.getMergedBeanDefinition(name);
+    return definition.isSingleton() && definition.getFactoryMethodName() != null;
   }
 
   private Supplier<Worker> prepareWorker(String beanName, Method method, TillerListener listener) {

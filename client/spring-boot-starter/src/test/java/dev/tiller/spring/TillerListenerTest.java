@@ -29,12 +29,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.Advisor;
@@ -48,11 +51,15 @@ import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.beans.factory.support.DefaultListableBeanFactory;
 import org.springframework.boot.Banner;
+import org.springframework.boot.autoconfigure.AutoConfigurationPackage;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.ImportAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Role;
+import org.springframework.context.annotation.Scope;
+import org.springframework.context.annotation.ScopedProxyMode;
 import org.springframework.scheduling.annotation.Async;
 
 @ExtendWith(TillerExtension.class)
@@ -64,6 +71,10 @@ class TillerListenerTest {
 
   @EnableAutoConfiguration
   static class Application {}
+
+  @AutoConfigurationPackage(basePackages = "com.example")
+  @ImportAutoConfiguration(TillerAutoConfiguration.class)
+  static class ApplicationOfAnotherPackage {}
 
   static class Pipeline {
     final List<String> invoices = new CopyOnWriteArrayList<>();
@@ -133,6 +144,20 @@ class TillerListenerTest {
     Runnable createTarget() {
       return new Target();
     }
+
+    @Bean
+    CharSequence createUnrelatedBean() {
+      return "";
+    }
+  }
+
+  static class DeclaredAsProxiedInterface {
+    static class InheritingTarget extends DeclaredAsInterface.Target implements Cloneable {}
+
+    @Bean
+    Cloneable createTarget() {
+      return (Cloneable) new ProxyFactory(new InheritingTarget()).getProxy();
+    }
   }
 
   static class ReturnsFuture {
@@ -182,6 +207,12 @@ class TillerListenerTest {
       factory.setFrozen(true);
       return (Target) factory.getProxy();
     }
+  }
+
+  static class RetriedService implements Consumer<Transaction> {
+    @Override
+    @Retryable
+    public void accept(Transaction transaction) {}
   }
 
   /** The listener has no proxy, and passes its transaction to a bean that has one. */
@@ -257,6 +288,69 @@ class TillerListenerTest {
     @Bean
     CallsRetriedService.Listener createListener(CyclicBilling billing) {
       return new CallsRetriedService.Listener(billing);
+    }
+  }
+
+  /** The scoped proxy has no advice of its own, and each of its targets has a retrying proxy. */
+  static class CallsScopedRetriedService {
+    @Bean
+    @Scope(value = BeanDefinition.SCOPE_PROTOTYPE, proxyMode = ScopedProxyMode.TARGET_CLASS)
+    CallsRetriedService.Billing createBilling() {
+      return new CallsRetriedService().createBilling();
+    }
+
+    @Bean
+    CallsRetriedService.Listener createListener(CallsRetriedService.Billing billing) {
+      return new CallsRetriedService.Listener(billing);
+    }
+  }
+
+  /** The proxy's method has the erased parameter types of the interface. */
+  static class CallsRetriedGenericService {
+    static class GenericBilling implements BiConsumer<String, Transaction> {
+      private final CallsRetriedService.Billing billing = new CallsRetriedService.Billing();
+
+      @Override
+      @Retryable
+      public void accept(String queue, Transaction transaction) {
+        billing.sendInvoice(queue, transaction);
+      }
+    }
+
+    record Listener(BiConsumer<String, Transaction> billing) {
+      @TillerListener("${queue}")
+      void bookTruck(ReceivedMessage message, Transaction transaction) {
+        billing.accept(message.queue(), transaction);
+      }
+    }
+
+    @Bean
+    @SuppressWarnings("unchecked")
+    BiConsumer<String, Transaction> createBilling() {
+      ProxyFactory factory = new ProxyFactory(new GenericBilling());
+      factory.addAdvice(CallsRetriedService.RETRY_ADVICE);
+      return (BiConsumer<String, Transaction>) factory.getProxy();
+    }
+
+    @Bean
+    Listener createListener(BiConsumer<String, Transaction> billing) {
+      return new Listener(billing);
+    }
+  }
+
+  static class RetriesInOwnLoop {
+    private final CallsRetriedService.Billing billing = new CallsRetriedService.Billing();
+
+    @TillerListener("${queue}")
+    void bookTruck(ReceivedMessage message, Transaction transaction) {
+      while (true) {
+        try {
+          billing.sendInvoice(message.queue(), transaction);
+          return;
+        } catch (IllegalStateException failure) {
+          // The loop repeats the call.
+        }
+      }
     }
   }
 
@@ -375,7 +469,9 @@ class TillerListenerTest {
       classes = {
         RetriedListener.class,
         CallsRetriedService.class,
-        CallsRetriedServiceInCycle.class
+        CallsRetriedServiceInCycle.class,
+        CallsScopedRetriedService.class,
+        CallsRetriedGenericService.class
       })
   void callsThatAdviceRetriesCommitNothing(Class<?> listener) {
     try (ConfigurableApplicationContext context = startApplication(listener)) {
@@ -396,9 +492,45 @@ class TillerListenerTest {
   }
 
   @Test
-  @ExpectedToFail("Only creating a lazy bean shows the class behind its declared interface")
-  void lazyListenerThatIsDeclaredAsAnInterfaceStarts() {
-    try (ConfigurableApplicationContext context = startApplication(DeclaredAsInterface.class)) {
+  @ExpectedToFail(
+      value = "A transaction gets the same calls from a retry loop as from a loop over outputs",
+      withExceptions = AssertionError.class)
+  void callsThatTheListenerRetriesCommitNothing() {
+    callsThatAdviceRetriesCommitNothing(RetriesInOwnLoop.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, true", "true, false, false", "false, true, true", "false, true, false"})
+  void retriedBeanWhoseProxyCannotDiscardFailedCallsIsRefused(
+      boolean isFrozen, boolean isOpaque, boolean proxiesClass) {
+    ProxyFactory factory = new ProxyFactory(new RetriedService());
+    factory.addAdvice(CallsRetriedService.RETRY_ADVICE);
+    factory.setProxyTargetClass(proxiesClass);
+    factory.setOpaque(isOpaque);
+    factory.setFrozen(isFrozen);
+
+    try (ConfigurableApplicationContext context = startApplication(Application.class)) {
+      assertThatThrownBy(() -> context.getBeanFactory().initializeBean(factory.getProxy(), "bean"))
+          .hasMessageContainingAll("RetriedService.accept", "frozen or opaque");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {DeclaredAsInterface.class, DeclaredAsProxiedInterface.class})
+  void lazyListenerThatIsDeclaredAsAnInterfaceStarts(Class<?> listener) {
+    try (ConfigurableApplicationContext context = startApplication(listener)) {
+      assertThat(context.getBean(TillerListeners.class).getWorkers()).hasSize(1);
+      assertThat(context.getBeanFactory().containsSingleton("createUnrelatedBean")).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only creating a lazy bean shows a class from outside the application's packages",
+      withExceptions = AssertionError.class)
+  void lazyListenerOfAnotherPackageThatIsDeclaredAsAnInterfaceStarts() {
+    try (ConfigurableApplicationContext context =
+        startApplication(ApplicationOfAnotherPackage.class, DeclaredAsInterface.class)) {
       assertThat(context.getBean(TillerListeners.class).getWorkers()).hasSize(1);
     }
   }
@@ -421,7 +553,11 @@ class TillerListenerTest {
   }
 
   private ConfigurableApplicationContext startApplication(Class<?> listener) {
-    return new SpringApplicationBuilder(Application.class, listener)
+    return startApplication(Application.class, listener);
+  }
+
+  private ConfigurableApplicationContext startApplication(Class<?> application, Class<?> listener) {
+    return new SpringApplicationBuilder(application, listener)
         .bannerMode(Banner.Mode.OFF)
         .properties(
             Map.of(

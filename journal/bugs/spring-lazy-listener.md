@@ -1,0 +1,18 @@
+# A lazy Spring listener did not start if its `@Bean` method returned an interface
+
+**Found by** a model tester. The application started, and its queue was never consumed.
+
+**Cause.** The starter looked for listener methods in a bean's declared type, since the bean did not exist yet. It also missed the target of a JDK proxy that a `@Bean` method had created.
+
+**Fix.** `ListenerClassScanner` finds the listener classes in the application's auto-configuration packages. A lazy bean is created at startup if one of them has its declared type as a supertype.
+
+| Rejected option | Reason |
+|---|---|
+| Create every lazy bean that is declared as an interface | That includes data sources and clients, which the setting is meant to defer. |
+| Start a listener when its bean is created | Nothing refers to most listeners, so they are never created. |
+
+**Open.** A listener class outside those packages is still missed. `lazyListenerOfAnotherPackageThatIsDeclaredAsAnInterfaceStarts` is expected to fail.
+
+**Cost.** One scan of the application's class files at startup, if any `@Bean` is lazy. Other lazy beans of a listener's supertype are created too.
+
+**Test.** `TillerListenerTest.lazyListenerThatIsDeclaredAsAnInterfaceStarts`.
