@@ -76,6 +76,23 @@ class MessageTtlTest {
         .isEqualTo(groupByKey(bodies));
   }
 
+  /** A new leader sweeps at once, so a failover shortly before the expiry delays it the most. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 12_000, 33_000, 44_000, 44_900})
+  void messageWithoutAWorkerLeavesWithinAQuarterTtlWheneverItsLeaderFails(int failoverMs) {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setDeadLetterQueueId(AUDIT));
+    sendMessages(createExpiring("a", "short", 45_000), createExpiring("b", "long", 86_400_000));
+    cluster.loop.advanceMs(failoverMs);
+    cluster.failOver(DISPATCH);
+
+    cluster.loop.advanceMs(44_900 - failoverMs);
+    assertThat(countReady()).isEqualTo(2);
+    cluster.loop.advanceMs(45_000 / 4 + 1500);
+
+    assertThat(countReady()).isEqualTo(1);
+    assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages()).containsExactly("short");
+  }
+
   @Test
   void queueTtlOfWaitingMessagesStartsWhenItIsSet() {
     cluster.sendMessages(DISPATCH, "k", "old");

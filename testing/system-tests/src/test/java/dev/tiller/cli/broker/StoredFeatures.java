@@ -3,6 +3,7 @@ package dev.tiller.cli.broker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.Delivery;
 import dev.tiller.client.IdempotentReceipt;
@@ -11,8 +12,10 @@ import dev.tiller.client.Message;
 import dev.tiller.client.Producer;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QuotaInfo;
 import dev.tiller.client.admin.TokenInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -24,13 +27,19 @@ final class StoredFeatures {
   private static final int TAIL_KEY_COUNT = 3000;
   private static final int TAIL_MESSAGE_COUNT = 6000;
 
+  /**
+   * Only ends a hung test. A TTL counts the ticks of running leaders, so real time does not bound
+   * it. {@code MessageTtlTest} checks the bound in simulated time.
+   */
+  private static final Duration EXPIRY_TIMEOUT = Duration.ofMinutes(10);
+
   private StoredFeatures() {}
 
   static void verifyFeatures(TillerClient client, Properties manifest) {
     verifyTail(client.getLowLevelClient(), manifest);
     verifyTopic(client);
     verifyIdempotentSend(client, manifest);
-    verifyTimersAndExpiry(client.getLowLevelClient());
+    verifyTimersAndExpiry(client);
     verifyMetadata(client.getAdminClient());
   }
 
@@ -80,11 +89,16 @@ final class StoredFeatures {
     assertBodies(client.getLowLevelClient(), "idempotent", "once");
   }
 
-  /** One timer was replaced and one cancelled. One TTL has elapsed, and the other is ten years. */
-  private static void verifyTimersAndExpiry(LowLevelClient operations) {
+  /** One timer was replaced and one cancelled. One TTL elapses now, and the other is ten years. */
+  private static void verifyTimersAndExpiry(TillerClient client) {
+    LowLevelClient operations = client.getLowLevelClient();
     assertThat(StoredBacklog.drainQueue(operations, "timers", 1))
         .extracting(Delivery::timerName, StoredBacklog::decodeBody)
         .containsExactly(tuple("reminder", "second"));
+    MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+    await("the dead letter")
+        .atMost(EXPIRY_TIMEOUT)
+        .until(() -> !admin.peekMessages("expired", null, 1).join().isEmpty());
     assertBodies(operations, "expired", "short");
     assertBodies(operations, "expiring", "long");
   }
