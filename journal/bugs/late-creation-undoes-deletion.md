@@ -16,7 +16,6 @@ a subscription deleted. Otherwise the caller gets 428 and a `retry_url`, as for 
 **Cost.** A raw HTTP caller that creates a deleted name again must follow `retry_url`; the clients already do. An unguarded creation searches the tombstones. The system tests that recreate a queue now follow
 the URL. Deletions beyond the last 10,000, and those of subscriptions before level 5, protect nothing.
 
-**Still open.** A late open of a producer, redrive or retry of all parked keys counts as a new request. None destroys data, and none has a first use that could stay a single request: an open with an old
-`previous_epoch` is also what a crashed producer sends. A mandatory ticket would break every raw caller's restart, and shards issue none for redrives yet.
+[Opens and redrives](late-http-open-and-redrive.md) got their guards later.
 
-**Tests.** `HttpLateRequestTest.copyOfACreationDoesNotUndoADeletion`. `copyOfAnOpenDoesNotFenceALaterOne` and `copyOfARedriveMovesNoLaterMessage` are expected to fail.
+**Tests.** `HttpLateRequestTest.copyOfACreationDoesNotUndoADeletion`.

@@ -2,6 +2,7 @@ package dev.tiller.client.proxy;
 
 import dev.tiller.client.Delivery;
 import dev.tiller.client.IdempotentReceipt;
+import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.internal.ClientCall;
@@ -106,6 +107,15 @@ public final class ClientGroup implements AutoCloseable {
       TimerSupport timerSupport) {
     return getOperations(client)
         .receiveForHost(host, queue, options, confirmsIsolation, timerSupport);
+  }
+
+  /**
+   * Opens a producer, or fails with {@code CONFLICT} if its name exists with another epoch than
+   * {@code previousEpoch}. A late copy of such an open thus fences no later one.
+   */
+  public static CompletableFuture<ProducerSession> openProducerIfCurrent(
+      TillerClient client, String name, long previousEpoch) {
+    return getOperations(client).openProducerIfCurrent(name, previousEpoch);
   }
 
   /**

@@ -100,6 +100,13 @@ public final class DefaultLowLevelClient implements LowLevelClient {
     return openProducerSession(name, OpenSession.newBuilder().setPreviousEpoch(previousEpoch));
   }
 
+  /** See {@link dev.tiller.client.proxy.ClientGroup#openProducerIfCurrent}. */
+  public CompletableFuture<ProducerSession> openProducerIfCurrent(String name, long previousEpoch) {
+    return openProducerSession(
+        name,
+        OpenSession.newBuilder().setPreviousEpoch(previousEpoch).setRequiresCurrentEpoch(true));
+  }
+
   @Override
   public CompletableFuture<ProducerSession> resetProducer(String name, long nextSequence) {
     return ClientCall.catchRefusal(

@@ -67,7 +67,9 @@ public final class ProducerApi {
         request
             .parseBody(input -> input.readSingleField("previous_epoch", JsonInput::readLong))
             .orElse(0L);
-    return request.startWrite(
+    return request.startConditionalWrite(
+        () ->
+            ClientGroup.openProducerIfCurrent(request.getClient(), getName(request), previousEpoch),
         () ->
             request.getClient().getLowLevelClient().openProducer(getName(request), previousEpoch));
   }

@@ -77,7 +77,7 @@ public final class RepairApi {
     api.addRoute(POST, "/v1/queues/:queue/retry", RepairApi::retryParkedKeys, "after");
     api.addRoute(POST, PURGE_PATH, RepairApi::purgeQueue, "id", "ticket", "after");
     api.delayRefusals(POST, PURGE_PATH, PURGE_COPY_LIFETIME_MS);
-    api.addRoute(POST, "/v1/queues/:queue/redrive", RepairApi::redriveMessages);
+    api.addRoute(POST, "/v1/queues/:queue/redrive", RepairApi::redriveMessages, "ticket");
   }
 
   private static CompletableFuture<?> resolveHead(
@@ -227,20 +227,37 @@ public final class RepairApi {
         : new CompletionException(failure);
   }
 
+  /** The ticket is a first cursor, with which all copies of the request are one redrive. */
   private static CompletableFuture<?> redriveMessages(ApiRequest request) throws IOException {
-    RedriveOptions options =
+    RedriveOptions given =
         request.parseBody(input -> RequestBodies.parseRedrive(input, REDRIVE_DEFAULTS));
-    return request
-        .cancelOnDisconnect(
-            request
-                .getMessageAdmin()
-                .redriveMessages(request.getPathParameter("queue"), options, count -> {}))
-        .thenApply(result -> formatRedrive(result, options));
+    String ticket = request.findQueryParameter("ticket");
+    RedriveOptions options =
+        given.cursor() != null || ticket == null || ticket.isEmpty()
+            ? given
+            : given.withCursor(ticket);
+    if (options.cursor() != null || options.maxCount() <= 0) {
+      return startRedrive(request, options).thenApply(result -> formatRedrive(result, options));
+    }
+    return startRedrive(request, options.withMaxCount(0))
+        .thenCompose(
+            result ->
+                CompletableFuture.failedFuture(
+                    request.createGuardRequired(requireNonNull(result.cursor()))));
+  }
+
+  private static CompletableFuture<RedriveResult> startRedrive(
+      ApiRequest request, RedriveOptions options) {
+    return request.cancelOnDisconnect(
+        request
+            .getMessageAdmin()
+            .redriveMessages(request.getPathParameter("queue"), options, count -> {}));
   }
 
   /**
    * A refusal says that nothing happened, so after any progress it is only a field of the reply.
-   * Skipping a key is progress if it uses up a cursor, whose repetition would skip that key again.
+   * Skipping a key is progress, since it uses up a cursor, whose repetition would skip that key
+   * again.
    */
   private static ObjectNode formatRedrive(RedriveResult result, RedriveOptions options) {
     ObjectNode reply = JsonOutput.createObject().put("message_count", result.movedCount());
@@ -255,9 +272,7 @@ public final class RepairApi {
       return reply.put(
           "complete", result.cursor() == null || result.movedCount() >= options.maxCount());
     }
-    boolean progressed =
-        result.movedCount() > 0
-            || (result.skippedCount() > 0 && (result.cursor() != null || options.cursor() != null));
+    boolean progressed = result.movedCount() > 0 || result.skippedCount() > 0;
     if (!progressed || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
       throw new ExtendedProblemException(failure, reply);
     }

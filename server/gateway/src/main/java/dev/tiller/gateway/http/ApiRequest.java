@@ -198,8 +198,22 @@ public final class ApiRequest {
         .toCompletionStage()
         .thenCompose(
             isGuarded ->
-                startWhenConnected(
-                    isGuarded ? () -> ClientGroup.startFirstCreation(creator) : creator))
+                startConditionalWrite(
+                    isGuarded ? () -> ClientGroup.startFirstCreation(creator) : creator, starter))
+        .toCompletableFuture();
+  }
+
+  /**
+   * Does {@link #startGuardedWrite}, unless the request has no ticket and needs none.
+   *
+   * @param conditionalStarter fails with {@code CONFLICT} if the write could undo a later one
+   */
+  public <T> CompletableFuture<T> startConditionalWrite(
+      Supplier<CompletableFuture<T>> conditionalStarter, Supplier<CompletableFuture<T>> starter) {
+    if (hasTicket()) {
+      return startGuardedWrite(starter);
+    }
+    return startWhenConnected(conditionalStarter)
         .exceptionallyCompose(
             failure ->
                 isRefusal(failure, ErrorCode.CONFLICT)
@@ -226,6 +240,11 @@ public final class ApiRequest {
             current ->
                 startWithEmptyTicket(
                     Map.of(name, current.toString()), () -> starter.apply(current)));
+  }
+
+  /** Returns the refusal of a request that must be repeated with {@code ticket}. */
+  public ExtendedProblemException createGuardRequired(String ticket) {
+    return GuardProblems.createGuardRequired(context, Map.of(), ticket);
   }
 
   /** No leader accepts the empty ticket. It checks the rest of the request, and issues a ticket. */

@@ -64,6 +64,12 @@ final class NameLifecycle {
               "the shard of \"%s\" has its limit of %d producer names; delete unused producers"
                   .formatted(name, maxNameCount));
     }
+    if (open.getRequiresCurrentEpoch() && previousEpoch != row.getEpoch()) {
+      return Failures.create(
+          FailureCode.CONFLICT,
+          "previous_epoch is %d but producer \"%s\" has been opened with epoch %d"
+              .formatted(previousEpoch, name, row.getEpoch()));
+    }
     // A late copy of a reset must not rewind the sends that have followed the original.
     if (changesSequence(open, row) && row.getLastSequence() > row.getSkippedSequenceCount()) {
       return Failures.create(

@@ -151,7 +151,9 @@ final class HttpPayloads {
       addRequest("GET /v1/queues/{queue}/" + path, "");
     }
     addRequest("POST /v1/queues/{queue}/receive", "{'wait_ms':60000}");
-    addRequest("POST /v1/queues/{queue}/redrive", "{'target_queue':'" + FloodData.SINK + "'}");
+    String redrive = "{'target_queue':'" + FloodData.SINK + "'}";
+    addRequest("POST /v1/queues/{queue}/redrive", redrive);
+    addGuardedRequest("POST", "/v1/queues/{queue}/redrive", redrive);
   }
 
   private void addWrites(TillerClient client, FloodData data) {

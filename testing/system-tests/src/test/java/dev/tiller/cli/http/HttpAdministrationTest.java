@@ -88,7 +88,7 @@ class HttpAdministrationTest extends HttpFixture {
     await().until(() -> http.get(deadLetterPath).expectSuccess().get("ready").asInt() == 1);
 
     assertJson(
-        http.post(deadLetterPath + "/redrive", "{}").expectSuccess(),
+        http.sendGuarded("POST", deadLetterPath + "/redrive", "{}").expectSuccess(),
         "{'message_count':1,'complete':true}");
     assertThat(receiveMessage().get("body").asText()).isEqualTo("poison");
   }
@@ -96,7 +96,8 @@ class HttpAdministrationTest extends HttpFixture {
   @Test
   void refusedRedriveReturnsMessagesWithoutCountingAttempt() {
     sendMessage("'key':'k','body':'healthy'");
-    http.post(queuePath + "/redrive", "{}").expectProblem(400, "INVALID_REQUEST");
+    JsonNode reply = http.sendGuarded("POST", queuePath + "/redrive", "{}").expectSuccess();
+    assertThat(reply.at("/error/code").asText()).isEqualTo("INVALID_REQUEST");
     http.post(queuePath + "/redrive", "{'target_queue':'missing'}")
         .expectProblem(404, "QUEUE_NOT_FOUND");
 

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The guards of the administrative requests that can arrive late or repeated. */
 class HttpLateRequestTest extends HttpFixture {
@@ -27,7 +26,7 @@ class HttpLateRequestTest extends HttpFixture {
             "DELETE " + http.fetchRetryUrl("DELETE", queuePath, ""),
             "POST " + http.fetchRetryUrl("POST", queuePath + "/purge", ""),
             "PUT " + queuePath + "-new",
-            "POST " + producerPath + "/open",
+            "POST " + http.fetchRetryUrl("POST", producerPath + "/open", ""),
             "DELETE " + http.fetchRetryUrl("DELETE", producerPath, ""));
     LocalBroker broker = cluster.getBroker(0);
     broker.getProcess().pause();
@@ -115,8 +114,8 @@ class HttpLateRequestTest extends HttpFixture {
     http.sendRequest("DELETE", producerPath, "").await().expectProblem(428, "GUARD_REQUIRED");
     http.sendGuarded("DELETE", deletion, "").expectProblem(409, "CONFLICT");
 
-    assertThat(http.post(producerPath + "/open", "").expectSuccess().get("next_sequence").asLong())
-        .isEqualTo(2);
+    JsonNode session = http.sendGuarded("POST", producerPath + "/open", "").expectSuccess();
+    assertThat(session.get("next_sequence").asLong()).isEqualTo(2);
   }
 
   @Test
@@ -143,30 +142,33 @@ class HttpLateRequestTest extends HttpFixture {
   }
 
   @Test
-  @ExpectedToFail("An open needs no ticket, so its copy counts as a new one")
   void copyOfAnOpenDoesNotFenceALaterOne() {
     String body = "{'previous_epoch':" + epoch + "}";
-    http.sendGuarded("POST", producerPath + "/open", body).expectSuccess();
+    http.post(producerPath + "/open", body).expectSuccess();
     epoch =
         http.sendGuarded("POST", producerPath + "/open", body)
             .expectSuccess()
             .get("epoch")
             .asLong();
 
-    http.post(producerPath + "/open", body);
+    http.post(producerPath + "/open", body).expectProblem(428, "GUARD_REQUIRED");
+    http.post(producerPath + "/open", "").expectProblem(428, "GUARD_REQUIRED");
 
     sendMessage("'body':''");
   }
 
   @Test
-  @ExpectedToFail("A redrive needs no ticket, so its copy counts as a new one")
   void copyOfARedriveMovesNoLaterMessage() {
     http.put(queuePath + "-target", "").expectSuccess();
     String body = "{'target_queue':'" + queue + "-target'}";
-    http.sendGuarded("POST", queuePath + "/redrive", body).expectSuccess();
+    sendMessage("'body':''");
+    String retryUrl = http.fetchRetryUrl("POST", queuePath + "/redrive", body);
+    String result = "{'message_count':1,'complete':true}";
+    assertJson(http.post(retryUrl, body).expectSuccess(), result);
     sendMessage("'body':''");
 
-    http.post(queuePath + "/redrive", body);
+    http.post(queuePath + "/redrive", body).expectProblem(428, "GUARD_REQUIRED");
+    assertJson(http.post(retryUrl, body).expectSuccess(), result);
 
     assertThat(readQueueField("ready")).isEqualTo(1);
   }

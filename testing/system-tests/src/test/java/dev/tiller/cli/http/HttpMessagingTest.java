@@ -44,7 +44,7 @@ class HttpMessagingTest extends HttpFixture {
         "{'results':[{'sequence':1,'duplicate':false}]}");
     postSend(epoch, 3, MESSAGE).expectProblem(409, "SEQUENCE_GAP");
 
-    JsonNode session = http.post(producerPath + "/open", "").expectSuccess();
+    JsonNode session = http.sendGuarded("POST", producerPath + "/open", "").expectSuccess();
     assertThat(session.get("next_sequence").asLong()).isEqualTo(2);
     postSend(epoch, 2, MESSAGE).expectProblem(409, "FENCED_EPOCH");
     assertJson(

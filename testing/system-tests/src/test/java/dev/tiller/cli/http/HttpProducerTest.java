@@ -17,7 +17,7 @@ class HttpProducerTest extends HttpFixture {
   void reopeningAfterFencingOrAGapResumesFromTheNextSequence() {
     sendMessage(BODY);
     postSend(epoch, 3, BODY).expectProblem(409, "SEQUENCE_GAP");
-    http.post(producerPath + "/open", "").expectSuccess();
+    http.sendGuarded("POST", producerPath + "/open", "").expectSuccess();
     postSend(epoch, 2, BODY).expectProblem(409, "FENCED_EPOCH");
 
     JsonNode session = reopenProducer(epoch).expectSuccess();
@@ -114,7 +114,8 @@ class HttpProducerTest extends HttpFixture {
   }
 
   private Reply reopenProducer(long previousEpoch) {
-    return http.post(producerPath + "/open", "{'previous_epoch':" + previousEpoch + "}");
+    return http.sendGuarded(
+        "POST", producerPath + "/open", "{'previous_epoch':" + previousEpoch + "}");
   }
 
   private Reply resetProducer(String body) {

@@ -73,12 +73,8 @@ class HttpRedriveTest extends HttpFixture {
     awaitDeadLetters(2);
     http.sendGuarded("DELETE", otherPath, "").expectSuccess();
 
-    JsonNode reply = postRedrive("{}").expectSuccess();
-
-    assertThat(Stream.of("/message_count", "/skipped_count", "/complete", "/error/code"))
-        .map(field -> reply.at(field).asText())
-        .containsExactly("1", "1", "false", "QUEUE_NOT_FOUND");
-    postRedrive("{}").expectProblem(404, "QUEUE_NOT_FOUND");
+    assertOneSkip(postRedrive("{}"), 1, "QUEUE_NOT_FOUND");
+    assertOneSkip(postRedrive("{}"), 0, "QUEUE_NOT_FOUND");
     http.sendGuarded("PUT", otherPath, "").expectSuccess();
     assertJson(postRedrive("{}").expectSuccess(), "{'message_count':1,'complete':true}");
   }
@@ -91,11 +87,7 @@ class HttpRedriveTest extends HttpFixture {
     http.sendGuarded("DELETE", queuePath, "").expectSuccess();
     JsonNode cursor = postRedrive("{'max_messages':0}").expectSuccess().get("cursor");
 
-    JsonNode reply = postRedrive("{'cursor':" + cursor + "}").expectSuccess();
-
-    assertThat(Stream.of("/message_count", "/skipped_count", "/complete", "/error/code"))
-        .map(field -> reply.at(field).asText())
-        .containsExactly("0", "1", "false", "QUEUE_NOT_FOUND");
+    assertOneSkip(postRedrive("{'cursor':" + cursor + "}"), 0, "QUEUE_NOT_FOUND");
   }
 
   @Test
@@ -108,13 +100,21 @@ class HttpRedriveTest extends HttpFixture {
             "{'epoch':%d,'first_sequence':1,'messages':[%s]}".formatted(epoch, message))
         .expectSuccess();
 
-    postRedrive("{}").expectProblem(400, "INVALID_REQUEST");
+    assertOneSkip(postRedrive("{}"), 0, "INVALID_REQUEST");
 
     assertThat(readQueueField("ready")).isZero();
   }
 
+  private static void assertOneSkip(Reply reply, int movedCount, String errorCode) {
+    JsonNode result = reply.expectSuccess();
+    assertThat(Stream.of("/message_count", "/skipped_count", "/complete", "/error/code"))
+        .map(field -> result.at(field).asText())
+        .containsExactly(Integer.toString(movedCount), "1", "false", errorCode);
+  }
+
   private Reply postRedrive(String body) {
-    return http.post(deadLetterPath + "/redrive", body.replace(",'cursor':null", ""));
+    return http.sendGuarded(
+        "POST", deadLetterPath + "/redrive", body.replace(",'cursor':null", ""));
   }
 
   private void awaitDeadLetters(int expectedCount) {

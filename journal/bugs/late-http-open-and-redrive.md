@@ -1,0 +1,22 @@
+# A late HTTP open fenced the running producer, and a late redrive moved later dead letters
+
+**Found by** a model tester, with a proxy that repeated a raw request after the next one.
+
+**Cause.** Neither request needed a guard, so its copy had the bytes of a new one.
+
+**Fix.** An open without a ticket is conditional: the shard executes it only if the name does not exist, or `previous_epoch` is its current epoch. No later open can then have happened.
+A redrive without a cursor moves nothing. Both otherwise get 428, and the redrive's `retry_url` has a first cursor as its ticket, so [its copies repeat the same steps](repeated-redrive.md).
+
+| Rejected option | Reason |
+|---|---|
+| A ticket for every open | A first use and an ordinary restart would need two requests. |
+| The gateway reads the name's epoch | A producer's token need not have the right to read it. |
+| The ticket of a first creation | A leader of 0.5.0 would refuse every first open during the upgrade. |
+
+**Cost.** The field `OpenSession.requires_current_epoch`, which a leader of 0.5.0 ignores. A raw caller must follow `retry_url` if it redrives without a cursor, or reopens a name without its current epoch.
+The clients and the console already send tickets and cursors. A redrive that only skips keys now always answers 200 with an `error`, as it did with a cursor.
+
+**Remaining.** A redrive's receipts last 10 minutes, and a later copy is a new redrive. A copy of a retry of all parked keys gives those that were parked since their attempts again.
+A copy of a name's first open creates it again after its deletion. None loses or repeats a message.
+
+**Tests.** In `HttpLateRequestTest`, `copyOfAnOpenDoesNotFenceALaterOne` and `copyOfARedriveMovesNoLaterMessage`, which were expected to fail before.
