@@ -15,7 +15,7 @@ was narrowed before the subscription that takes over its messages existed. Such 
 | Create all missing queues with defaults, then write the entries | Twice the writes, and a new queue would briefly lack its limits. |
 | One request for the whole file | It needs a new request, and a file can have 250,000 entries. |
 
-A topic and its subscriptions remain separate writes. A send to a new topic reaches only the subscriptions that exist by then, and two filters that are exchanged cannot both be written first.
+Two filters that are exchanged cannot both be written first, so they [now change in one write](apply-dropped-messages-between-two-filters.md).
 
 **Cost.** None. The steps are printed in another order.
 

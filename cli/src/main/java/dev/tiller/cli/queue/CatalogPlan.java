@@ -147,41 +147,57 @@ final class CatalogPlan {
         new TopicSettings(topic.idempotencyWindow()),
         () -> topics.putTopic(name, topic.idempotencyWindow(), initialFilters),
         () -> topics.putTopic(name));
-    Map<String, TopicInfo.Subscription> subscriptions = new HashMap<>();
-    if (current != null) {
-      current.subscriptions().forEach(existing -> subscriptions.put(existing.queue(), existing));
-    }
-    // A message that moves from one subscription to another matches both in between, not neither.
-    List<Runnable> narrowingSteps = new ArrayList<>();
+    planSubscriptions(name, topic, current == null ? List.of() : current.subscriptions());
+  }
+
+  /**
+   * The first changing step writes all changes at once, because a message that moves between two
+   * subscriptions must match one of them throughout. A controller before release 0.5.1 needs the
+   * other steps, so those that widen a filter come first.
+   */
+  private void planSubscriptions(
+      String name, CatalogFile.Topic topic, List<TopicInfo.Subscription> currentSubscriptions) {
+    Map<String, TopicInfo.Subscription> current = new HashMap<>();
+    currentSubscriptions.forEach(existing -> current.put(existing.queue(), existing));
+    Map<String, Map<String, String>> filters = new LinkedHashMap<>();
+    Map<String, Map<String, String>> narrowingFilters = new LinkedHashMap<>();
+    Map<String, Map<String, String>> changedFilters = new LinkedHashMap<>();
     topic
         .subscriptions()
         .forEach(
             (queue, declared) -> {
               checkQueueKnown(queue, "topic \"" + name + "\"");
-              TopicInfo.Subscription existing = subscriptions.get(queue);
+              TopicInfo.Subscription existing = current.get(queue);
               Map<String, String> filter =
                   Objects.requireNonNullElse(
                       declared.headerEquals(),
                       existing == null ? Map.of() : existing.headerEquals());
-              Supplier<CompletableFuture<?>> write =
-                  () -> topics.putSubscription(name, queue, filter);
-              Runnable addition =
-                  () ->
-                      addStep(
-                          "subscription",
-                          name + "/" + queue,
-                          existing,
-                          new CatalogFile.Subscription(filter),
-                          write,
-                          write);
-              if (existing == null
-                  || existing.headerEquals().entrySet().containsAll(filter.entrySet())) {
-                addition.run();
-              } else {
-                narrowingSteps.add(addition);
+              boolean narrows =
+                  existing != null
+                      && !existing.headerEquals().entrySet().containsAll(filter.entrySet());
+              (narrows ? narrowingFilters : filters).put(queue, filter);
+              if (existing == null || !existing.headerEquals().equals(filter)) {
+                changedFilters.put(queue, filter);
               }
             });
-    narrowingSteps.forEach(Runnable::run);
+    filters.putAll(narrowingFilters);
+    filters.forEach(
+        (queue, filter) -> {
+          Map<String, Map<String, String>> otherFilters = new LinkedHashMap<>();
+          if (changedFilters.remove(queue) != null) {
+            otherFilters.putAll(changedFilters);
+            changedFilters.clear();
+          }
+          Supplier<CompletableFuture<?>> write =
+              () -> admin.getTopicAdmin().putSubscription(name, queue, filter, otherFilters);
+          addStep(
+              "subscription",
+              name + "/" + queue,
+              current.get(queue),
+              new CatalogFile.Subscription(filter),
+              write,
+              write);
+        });
   }
 
   private void checkQueueKnown(String queue, String referrer) {

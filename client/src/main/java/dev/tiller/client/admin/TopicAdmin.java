@@ -74,8 +74,22 @@ public interface TopicAdmin {
    *
    * @param headerEquals the headers that a message must all have, with these values
    */
+  default CompletableFuture<TopicInfo> putSubscription(
+      String topic, String queue, Map<String, String> headerEquals) {
+    return putSubscription(topic, queue, headerEquals, Map.of());
+  }
+
+  /**
+   * Does the same for further queues in one write, so that each message meets either all old
+   * filters or all new ones. A controller before release 0.5.1 changes only that of {@code queue}.
+   *
+   * @param otherSubscriptions the {@code headerEquals} of the further queues
+   */
   CompletableFuture<TopicInfo> putSubscription(
-      String topic, String queue, Map<String, String> headerEquals);
+      String topic,
+      String queue,
+      Map<String, String> headerEquals,
+      Map<String, Map<String, String>> otherSubscriptions);
 
   /** Like {@link #putSubscription}, but fails with {@code CONFLICT} instead of changing one. */
   CompletableFuture<TopicInfo> createSubscription(

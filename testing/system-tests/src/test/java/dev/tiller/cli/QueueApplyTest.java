@@ -210,6 +210,28 @@ class QueueApplyTest {
         .contains("header_equals: {\"type\":\"y\"} -> {}");
   }
 
+  @Test
+  void filtersOfOneTopicChangeTogetherOrNotAtAll() throws IOException {
+    String template =
+        """
+        {'queues': [{'name': 'swap.a'}, {'name': 'swap.b'}],
+         'topics': [{'name': 'swap.t', 'subscriptions': [
+            {'queue': 'swap.a', 'header_equals': {'type': '%s'}},
+            {'queue': 'swap.b', 'header_equals': {'type': '%s'}}]}]}
+        """;
+    applyCatalog(template.formatted("arrived", "docked"));
+    String description = http.get("/v1/topics/swap.t").body();
+
+    Result refused = applyCatalog(template.formatted("docked", "x".repeat(10_000)));
+
+    assertThat(refused.error()).contains("header_equals size in bytes");
+    assertThat(http.get("/v1/topics/swap.t").body()).isEqualTo(description);
+    assertThat(applyCatalog(template.formatted("docked", "arrived")).error())
+        .isEqualTo("Changes made: 2\n");
+    assertThat(http.get("/v1/topics/swap.t").body())
+        .containsSubsequence("swap.a", "docked", "swap.b", "arrived");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -111,9 +111,19 @@ final class DefaultTopicAdmin implements TopicAdmin {
 
   @Override
   public CompletableFuture<TopicInfo> putSubscription(
-      String topic, String queue, Map<String, String> headerEquals) {
+      String topic,
+      String queue,
+      Map<String, String> headerEquals,
+      Map<String, Map<String, String>> otherSubscriptions) {
     return startCall(
-        () -> createPutSubscription(topic, queue, headerEquals), DefaultTopicAdmin::toTopic);
+        () -> {
+          TopicRequest.Builder request = createPutSubscription(topic, queue, headerEquals);
+          otherSubscriptions.forEach(
+              (other, filter) ->
+                  request.addOtherSubscriptions(createSubscriptionBody(other, filter)));
+          return request;
+        },
+        DefaultTopicAdmin::toTopic);
   }
 
   @Override

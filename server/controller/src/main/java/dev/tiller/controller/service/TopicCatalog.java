@@ -64,7 +64,7 @@ final class TopicCatalog {
     switch (request.getBodyCase()) {
       case GET_TOPIC -> RequestChecks.requireAnyRight(principal, name);
       case PUT_TOPIC -> putTopic(principal, name, request, ticket);
-      case PUT_SUBSCRIPTION -> putSubscription(principal, name, request, ticket);
+      case PUT_SUBSCRIPTION -> putSubscriptions(principal, name, request, ticket);
       case DELETE_SUBSCRIPTION ->
           deleteSubscription(principal, name, request.getDeleteSubscription().getQueue(), ticket);
       case DELETE_TOPIC -> deleteTopic(principal, name, request, ticket);
@@ -123,14 +123,8 @@ final class TopicCatalog {
       List<PutTopicSubscription> requests,
       Ticket ticket) {
     String name = topic.getQueue().getName();
-    checkSubscriptionCount(name, requests.size());
-    if (requests.stream().map(PutTopicSubscription::getQueue).distinct().count()
-        < requests.size()) {
-      throw new RefusalException(
-          FailureCode.INVALID_REQUEST, "initial_subscriptions repeats a queue");
-    }
+    checkRequestedSubscriptions(principal, name, requests);
     for (PutTopicSubscription request : requests) {
-      requireSubscriptionRights(principal, name, request.getQueue());
       topic.getQueueBuilder().getTopicBuilder().addSubscriptions(createSubscription(request));
       guard.checkSubscriptionChange(name, request.getQueue(), ticket);
     }
@@ -160,14 +154,19 @@ final class TopicCatalog {
     store.deleteRecord(MetadataRecord.newBuilder().setQueue(topic));
   }
 
-  private void putSubscription(
+  private void putSubscriptions(
       Principal principal, String name, TopicRequest request, Ticket ticket) {
-    String queueName = request.getPutSubscription().getQueue();
-    requireSubscriptionRights(principal, name, queueName);
+    List<PutTopicSubscription> changes = new ArrayList<>(List.of(request.getPutSubscription()));
+    changes.addAll(request.getOtherSubscriptionsList());
+    checkRequestedSubscriptions(principal, name, changes);
     QueueRecord topic = requireTopic(name);
-    TopicSubscription subscription = createSubscription(request.getPutSubscription());
     List<TopicSubscription> subscriptions = listSubscriptions(topic);
-    if (!subscriptions.contains(subscription)) {
+    for (PutTopicSubscription change : changes) {
+      String queueName = change.getQueue();
+      TopicSubscription subscription = createSubscription(change);
+      if (subscriptions.contains(subscription)) {
+        continue;
+      }
       boolean isReplacement =
           subscriptions.removeIf(other -> other.getQueueId() == subscription.getQueueId());
       if (isReplacement) {
@@ -182,9 +181,22 @@ final class TopicCatalog {
         guard.checkSubscriptionChange(name, queueName, ticket);
       }
       subscriptions.add(subscription);
+    }
+    if (!subscriptions.equals(listSubscriptions(topic))) {
       updateSubscriptions(topic, subscriptions);
     }
-    guard.recordSubscription(name, queueName);
+    changes.forEach(change -> guard.recordSubscription(name, change.getQueue()));
+  }
+
+  private static void checkRequestedSubscriptions(
+      Principal principal, String name, List<PutTopicSubscription> requests) {
+    checkSubscriptionCount(name, requests.size());
+    if (requests.stream().map(PutTopicSubscription::getQueue).distinct().count()
+        < requests.size()) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST, "the request has two subscriptions of one queue");
+    }
+    requests.forEach(request -> requireSubscriptionRights(principal, name, request.getQueue()));
   }
 
   private static void requireSubscriptionRights(
