@@ -48,6 +48,8 @@ final class Election {
   private final RandomGenerator random;
   private final int electionTicks;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
+
+  /** The grants of the current pre-vote. */
   private final Map<Integer, Verification> grants = new TreeMap<>();
 
   /** The term in which each replica last cancelled a campaign, since the last leader contact. */
@@ -65,6 +67,7 @@ final class Election {
   private LogPosition latestCandidatePosition = new LogPosition(0, 0);
   private long slowTransferTimeoutTicks = SLOW_TRANSFER_TIMEOUT_TICKS;
   private long slowTransferExpiryTick;
+  private @Nullable Candidacy candidacy;
   private @Nullable RaftMessage unansweredVoteRequest;
   private @Nullable RaftMessage refusedPreVote;
   private long refusedPreVoteTick;
@@ -114,7 +117,7 @@ final class Election {
   }
 
   void onLeaderContact() {
-    cancelCampaign();
+    endCandidacy();
     timerStartTick = currentTick;
     leaderContactTick = currentTick;
     yieldTerms.clear();
@@ -169,12 +172,14 @@ final class Election {
     yieldTerms.put(requesterId, log.getCurrentTerm());
   }
 
-  void cancelCampaign() {
-    role = Role.FOLLOWER;
+  /** Cancels the campaign and discards its votes. Call it before the term or the log changes. */
+  void endCandidacy() {
+    candidacy = null;
+    cancelCampaign();
   }
 
   void startPreVote() {
-    if (canCampaign()) {
+    if (canCampaign() && !isVoteUnflushed()) {
       contacts.keySet().retainAll(log.getMembership().getVotersList());
       startRound(Role.PRE_CANDIDATE);
       startVoteIfPreVoteWon();
@@ -186,12 +191,15 @@ final class Election {
     if (canCampaign()) {
       log.advanceTerm(log.getCurrentTerm() + 1);
       votedTerm = log.getCurrentTerm();
+      Map<Integer, Long> incarnations = new TreeMap<>();
+      contacts.forEach((voterId, contact) -> incarnations.put(voterId, contact.incarnation()));
+      candidacy = new Candidacy(incarnations);
       startRound(Role.CANDIDATE);
     }
   }
 
   boolean isWon() {
-    return role == Role.CANDIDATE && log.isTermDurable() && hasQuorum();
+    return candidacy != null && log.isTermDurable() && isQuorum(candidacy.getVotes());
   }
 
   void onVoteRequest(RaftMessage message, VoteRequest request, boolean hasActiveLeader) {
@@ -211,7 +219,7 @@ final class Election {
     } else if (!request.preVote()) {
       castVote(message, isEligible);
     } else {
-      sendResponse(message, isEligible && !hasActiveLeader);
+      sendResponse(message, isEligible && !hasActiveLeader && !isVoteUnflushed());
       // If two requests cross after TIE_BREAK_TICKS, both are granted and one campaign must remain.
       if (isEligible && role == Role.PRE_CANDIDATE && !winsTieBreak(message, position)) {
         yieldTo(message.senderId());
@@ -240,11 +248,11 @@ final class Election {
         || !Memberships.isVoter(log.getMembership(), voterId)) {
       return;
     }
-    if (role == Role.CANDIDATE) {
-      if (!response.preVote() && response.granted() && isVoteCountable(message)) {
-        grants.put(voterId, message.verification());
+    if (!response.preVote()) {
+      if (candidacy != null && response.granted()) {
+        candidacy.addVote(message);
       }
-    } else if (response.preVote()) {
+    } else if (role != Role.CANDIDATE) {
       contacts.put(
           voterId, new Contact(message.incarnation(), message.verification(), currentTick));
       if (role == Role.PRE_CANDIDATE && response.granted()) {
@@ -301,6 +309,10 @@ final class Election {
     return quorum.isReached() || !local.isVoter() ? List.of() : List.copyOf(awaitedVoters);
   }
 
+  private void cancelCampaign() {
+    role = Role.FOLLOWER;
+  }
+
   private @Nullable Verification findRecentVerification(int voterId) {
     if (voterId == local.getId()) {
       return local.getVerification();
@@ -336,13 +348,11 @@ final class Election {
   }
 
   /**
-   * An unverified incarnation counts only if it was known before the vote started; {@code contacts}
-   * does not change during the vote. See {@link Quorum}.
+   * Returns whether this term's vote, for any replica, waits for its flush. This replica then
+   * neither starts nor grants a pre-vote, or a slow disk would complete each vote after its term.
    */
-  private boolean isVoteCountable(RaftMessage message) {
-    Contact contact = contacts.get(message.senderId());
-    return message.verification() == Verification.VERIFIED
-        || (contact != null && contact.incarnation() == message.incarnation());
+  private boolean isVoteUnflushed() {
+    return votedTerm == log.getCurrentTerm() && !log.isTermDurable();
   }
 
   private boolean hasPriorityOver(RaftMessage request, LogPosition candidatePosition) {
@@ -416,14 +426,14 @@ final class Election {
   }
 
   private void startVoteIfPreVoteWon() {
-    if (hasQuorum()) {
+    if (isQuorum(grants)) {
       startVote();
     }
   }
 
-  private boolean hasQuorum() {
+  private boolean isQuorum(Map<Integer, Verification> otherVoters) {
     Quorum quorum = new Quorum(log.getMembership(), local.hasAllCommittedEntries());
-    grants.forEach(quorum::addVoter);
+    otherVoters.forEach(quorum::addVoter);
     if (local.isVoter()) {
       quorum.addVoter(local.getId(), local.getVerification());
     }

@@ -574,14 +574,13 @@ public final class RaftNode {
       leader = null;
     }
     follower.forgetLeader();
-    election.cancelCampaign();
+    election.endCandidacy();
   }
 
   private void applyElectionResult() {
-    if (election.getRole() == Role.FOLLOWER) {
-      return;
+    if (election.getRole() != Role.FOLLOWER) {
+      follower.forgetLeader();
     }
-    follower.forgetLeader();
     if (election.isWon()) {
       election.onLeaderContact();
       leader = new Leader(local);

@@ -27,6 +27,7 @@ final class TestReplica implements RaftHost {
   private boolean isPaused;
   private boolean isDiskStalled;
   private long extraReadDelayMs;
+  private long extraFlushDelayMs;
   private boolean isFlushScheduled;
 
   TestReplica(TestCluster cluster, int id) {
@@ -99,6 +100,10 @@ final class TestReplica implements RaftHost {
 
   void setExtraReadDelayMs(long delayMs) {
     extraReadDelayMs = delayMs;
+  }
+
+  void setExtraFlushDelayMs(long delayMs) {
+    extraFlushDelayMs = delayMs;
   }
 
   void setDiskStalled(boolean stalled) {
@@ -325,7 +330,8 @@ final class TestReplica implements RaftHost {
     if (!isFlushScheduled && !isDiskStalled && !unflushedWrites.isEmpty()) {
       isFlushScheduled = true;
       long sequence = unflushedWrites.getLast().sequence();
-      scheduleInput(cluster.diskDelayMs.getAsLong(), () -> completeFlush(sequence));
+      scheduleInput(
+          cluster.diskDelayMs.getAsLong() + extraFlushDelayMs, () -> completeFlush(sequence));
     }
   }
 

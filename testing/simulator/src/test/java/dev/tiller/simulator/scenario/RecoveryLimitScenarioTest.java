@@ -106,9 +106,6 @@ class RecoveryLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A candidate starts its next term before the slow voter has flushed its vote",
-      withExceptions = AssertionFailedError.class)
   void shardElectsALeaderAlthoughOneOfItsTwoRunningVotersHasASlowDisk() {
     Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
     List<SimulatedBroker> brokers = pipeline.listReplicas(INPUT);
