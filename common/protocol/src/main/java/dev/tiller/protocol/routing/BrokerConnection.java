@@ -98,6 +98,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
       IdentityCheck identityCheck,
       Handshake handshake,
       RouterSettings settings,
+      int hedgeIntervalMs,
       DormantConnections dormantConnections) {
     this.loop = loop;
     openedAtNanos = loop.getMonotonicNanos();
@@ -113,8 +114,8 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
             network,
             address,
             hello,
-            settings.connectTimeoutMs(),
-            MAX_CONNECT_INTERVALS,
+            hedgeIntervalMs,
+            MAX_CONNECT_INTERVALS * settings.connectTimeoutMs() / hedgeIntervalMs,
             this);
     batcher = new FrameBatcher(loop, settings.frameSpacing(), connection::send);
     scheduleCheck();

@@ -32,6 +32,7 @@ public final class ConnectionPool {
   private final BatchedTimers timeoutTimers;
   private final DormantConnections dormantConnections;
   private Predicate<String> isAdvertised = address -> false;
+  private int hedgeIntervalMs;
   private boolean closed;
 
   /** Creates a pool whose connections start with the frame from {@code handshake}. */
@@ -51,6 +52,7 @@ public final class ConnectionPool {
     this.handshake = handshake;
     this.settings = settings;
     this.group = group;
+    hedgeIntervalMs = settings.connectTimeoutMs();
     timeoutTimers = new BatchedTimers(loop);
     dormantConnections = new DormantConnections(loop);
   }
@@ -61,6 +63,14 @@ public final class ConnectionPool {
    */
   public void setAdvertisedAddressTest(Predicate<String> test) {
     isAdvertised = test;
+  }
+
+  /**
+   * Adds an attempt to each pending connect every {@code intervalMs}, if that is below {@link
+   * RouterSettings#connectTimeoutMs}. The first attempt keeps its timeout.
+   */
+  public void limitHedgeInterval(int intervalMs) {
+    hedgeIntervalMs = Math.min(hedgeIntervalMs, intervalMs);
   }
 
   /**
@@ -180,6 +190,7 @@ public final class ConnectionPool {
         new IdentityCheck(targetAddress, isAdvertised),
         handshake,
         settings,
+        hedgeIntervalMs,
         dormantConnections);
   }
 

@@ -67,6 +67,8 @@ final class ControlClient {
             base.frameSpacing());
     pool =
         new ConnectionPool(environment.loop(), environment.network(), this::createHello, settings);
+    // After a partition, a shard's new leader may serve only once the catalog has been fetched.
+    pool.limitHedgeInterval(settings.silenceTimeoutMs());
     locator = new ControllerLocator(metadata, pool, configuration.address());
     Network unmappedNetwork = environment.network().getUnmappedNetwork();
     if (unmappedNetwork.equals(environment.network())) {

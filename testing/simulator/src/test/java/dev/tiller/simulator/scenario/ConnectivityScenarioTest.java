@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.scenario.Pipeline.Application;
@@ -93,6 +94,25 @@ class ConnectivityScenarioTest {
 
     assertThat(pipeline.awaitResult(pipeline.getAdmin().getClusterStatus(false)).brokers())
         .allMatch(ClusterStatus.Broker::up);
+  }
+
+  /** A shard's new leader cannot serve without the catalog version that the shard has logged. */
+  @ScenarioTest
+  void aBrokerFetchesTheCatalogSoonAfterOneOfItsLinksHeals(Pipeline pipeline) {
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    pipeline.transferLeadership(0, brokers.get(0));
+    SimulatedBroker isolated = brokers.get(2);
+    cutLink(pipeline, isolated.getProcess(), brokers.get(0), DAY_MS);
+    cutLink(pipeline, isolated.getProcess(), brokers.get(1), DAY_MS);
+    pipeline.awaitResult(pipeline.getAdmin().createQueue("new", QueueOptions.DEFAULT));
+    pipeline.runForMs(2500);
+
+    // The pending connects stay unanswered, as in TCP's retransmission backoff.
+    cutLink(pipeline, isolated.getProcess(), brokers.get(1), 0);
+    pipeline.runForMs(2500);
+
+    assertThat(isolated.findBroker().getControlAgent().getCatalog().findQueueByName("new"))
+        .isNotNull();
   }
 
   @ScenarioTest
