@@ -19,11 +19,17 @@ A broker must keep its record of each removed replica, as it did.
 so a broker that crashed just after `cluster init` had none. A bootstrap order now stores the origin before it is answered, if the controller has not yet changed its metadata.
 An order of a later attempt may come from a stale cache, and stores nothing. The cost is one more flush during an init or restore.
 
-**Open.** A directory of release 0.4 that has missed the splits gets its origin only after them, and so still counts as empty.
+**Disks without an origin.** A directory of release 0.4 that had missed the splits got its origin only after them, and so still counted as empty. The simulator found the same for a replaced disk, with seed 44013297 on 17658bf9.
+That broker joined through its peers while the controller had no leader, was verified in every shard, and crashed 0.44 s after it joined, while its fetch of the origin waited for a retry. It missed three splits and a merge,
+another disk was erased, and the last part had two empty voters. The replicas cannot wait for the origin, because the controller's election may need one of them.
 
-**Also open: a replaced disk.** The simulator found it with seed 44013297 on 17658bf9. A broker with an erased disk joined through its peers while the controller had no leader, was verified in every shard, and crashed 0.44 s
-after it joined, while its fetch of the origin waited for a retry. It missed three splits and a merge, another disk was erased, and the last part had two empty voters. No data is lost, but the shard waits for an operator.
-No fix was tried. The replicas cannot wait for the origin, because the controller's election may need one of them. `replacedDiskThatCrashedBeforeItsFirstFetchIsNoLostDisk` is expected to fail.
+Release 0.5.1 adds the rejected rule as a second reason. `HeldRanges` has the keys of every replica that would give its parts no loss, from the start of the process. A shard's start key never changes, so one that starts at such a key
+was split off after that replica's state, unless it was absorbed before, which its lower range version shows. This replaces the set of skipped keys, and stores nothing. Seed 44013297 passes with this change alone.
 
-**Tests.** `MissedMergeScenarioTest.brokerThatMissedAPartOfARetiredShardIsNoLostDisk` and `brokerThatHasBeenDownSinceTheInitIsNoLostDisk`; `MissingReplicaTest.partWhoseOfferComesFirstIsNoLostDiskAfterARestart` and
+Taking such a part's ID as the origin would be wrong: its split may have been delayed, and the previous disk may have held a higher ID.
+
+**Still open,** only for a disk without an origin: a part that was split off in a range that a missed part had absorbed, and a restart after the parent has caught up but before the part's snapshot has begun.
+`MissingReplicaTest.shardThatStartsInAFormerRangeIsNoLostDiskAfterARestartWithoutAnOrigin` is expected to fail.
+
+**Tests.** `MissedMergeScenarioTest.brokerThatMissedAPartOfARetiredShardIsNoLostDisk` and `brokerThatHasBeenDownSinceTheInitIsNoLostDisk`, `brokerThatIsUpgradedAfterItMissedAMergeIsNoLostDisk` and `replacedDiskThatCrashedBeforeItsFirstFetchIsNoLostDisk`; `HeldRangesTest`; `MissingReplicaTest.partWhoseOfferComesFirstIsNoLostDiskAfterARestart` and
 `missedShardIsNoLostDiskOnlyIfItIsNewerThanTheDiskAndHasTheBrokerAsAVoter`; `ShardMergeTest.onlyAnErasedDiskCountsLaterShardsAsPossiblyLost`.

@@ -12,6 +12,7 @@ import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
@@ -324,7 +325,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
-  public void setDiskOrigin(int lastEarlierShardId, Set<Integer> voterShardIds) {
+  public void setDiskOrigin(int lastEarlierShardId, Map<Integer, ShardRoute> voterRoutes) {
     this.lastEarlierShardId = lastEarlierShardId;
   }
 

@@ -2,6 +2,7 @@ package dev.tiller.replication;
 
 import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.waits.WaitLog;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.rows.BufferMemory;
@@ -11,7 +12,6 @@ import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
 import dev.tiller.shard.DiskReserve;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -29,6 +29,7 @@ final class HostContext {
   final AbsentPeers absentPeers;
   final SuccessorBalancer successors = new SuccessorBalancer();
   final ShardDirectory directory;
+  final HeldRanges heldRanges = new HeldRanges();
   final HostLoops loops;
   final SnapshotThrottle snapshotThrottle;
   final ReplicationMetrics metrics;
@@ -48,7 +49,7 @@ final class HostContext {
   /** See {@link dev.tiller.shard.replica.ReplicaManager#setDiskOrigin}. */
   volatile int lastEarlierShardId = Integer.MAX_VALUE;
 
-  volatile Set<Integer> voterShardIds = Set.of();
+  volatile Map<Integer, ShardRoute> voterRoutes = Map.of();
   volatile int featureLevel = FeatureLevel.V3;
   volatile CpuSupply cpuSupply = CpuSupply.SUFFICIENT;
 

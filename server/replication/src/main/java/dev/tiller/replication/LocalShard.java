@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.ProcessClaim;
@@ -51,6 +52,9 @@ final class LocalShard implements SnapshotReceiver.Target {
   /** Without rows: includes the range that the shard had when they were skipped or discarded. */
   private KeyRange skippedRange = new KeyRange(0, 0);
 
+  /** The range that this shard last added to {@link HeldRanges}. */
+  private @Nullable KeyRange recordedRange;
+
   /** The last message that arrived while the shard's first checkpoint was being written. */
   private @Nullable RaftMessage deferredMessage;
 
@@ -73,8 +77,7 @@ final class LocalShard implements SnapshotReceiver.Target {
   }
 
   /** Returns whether this broker holds, is obtaining or has held rows of the shard. */
-  @Override
-  public boolean hasHistory() {
+  boolean hasHistory() {
     return hasRows() || log.getHardState().getGeneration() > 0;
   }
 
@@ -362,8 +365,12 @@ final class LocalShard implements SnapshotReceiver.Target {
 
   void onTick() {
     snapshotReceiver.onTick();
-    if (replica != null && isMissedPart(replica) && host.voterShardIds.contains(shardId)) {
-      onSplitSkipped(InitialVerification.UNVERIFIED, skippedRange);
+    if (replica != null) {
+      recordHeldRange(replica);
+      ShardRoute route = host.voterRoutes.get(shardId);
+      if (route != null && isMissedPart(replica, route.getStartKey(), route.getRangeVersion())) {
+        onSplitSkipped(InitialVerification.UNVERIFIED, skippedRange);
+      }
     }
     if (replica != null && !isRetiredWithoutRows()) {
       replica.onTick();
@@ -372,11 +379,24 @@ final class LocalShard implements SnapshotReceiver.Target {
 
   /** Returns whether {@code current} is EMPTY, although no disk of this broker held the shard. */
   @Override
-  public boolean isMissedPart(Replica current) {
+  public boolean isMissedPart(Replica current, long startKey, long rangeVersion) {
     return current.node.getVerification() == Verification.EMPTY
-        && shardId > host.lastEarlierShardId
         && !hasHistory()
-        && !log.hasLoss();
+        && !log.hasLoss()
+        && (shardId > host.lastEarlierShardId
+            || host.heldRanges.isLaterPart(startKey, rangeVersion));
+  }
+
+  /** Records the range of {@code current}, unless its next split would create EMPTY parts. */
+  private void recordHeldRange(Replica current) {
+    KeyRange range = current.rows.getRange();
+    if (current.rows.isPresent()
+        && !range.equals(recordedRange)
+        && current.node.getVerificationAt(current.node.getAppliedIndex() + 1)
+            != Verification.EMPTY) {
+      recordedRange = range;
+      host.heldRanges.addRange(range, current.rows.getRangeVersion());
+    }
   }
 
   /** Leaves a tombstone that still votes, and that the leader answers with a snapshot. */
@@ -401,6 +421,7 @@ final class LocalShard implements SnapshotReceiver.Target {
   }
 
   private void stopReplica(Replica current) {
+    recordHeldRange(current);
     current.close();
     claim = current.node.getClaim();
     replica = null;
@@ -414,6 +435,7 @@ final class LocalShard implements SnapshotReceiver.Target {
     state.raftState().replayTombstone(log.getHardState().getTombstone());
     boolean hasLostData = log.hasLoss() && verification != Verification.VERIFIED;
     replica = new Replica(io, state, hasLostData ? Verification.EMPTY : verification, claim);
+    recordHeldRange(replica);
     return replica;
   }
 }

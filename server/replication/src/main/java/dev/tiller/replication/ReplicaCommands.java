@@ -1,6 +1,7 @@
 package dev.tiller.replication;
 
 import dev.tiller.protocol.wire.LoopTimes;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -203,8 +203,8 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
-  public void setDiskOrigin(int lastEarlierShardId, Set<Integer> voterShardIds) {
-    host.voterShardIds = Set.copyOf(voterShardIds);
+  public void setDiskOrigin(int lastEarlierShardId, Map<Integer, ShardRoute> voterRoutes) {
+    host.voterRoutes = Map.copyOf(voterRoutes);
     host.lastEarlierShardId = lastEarlierShardId;
   }
 

@@ -1,8 +1,5 @@
 package dev.tiller.replication;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.replication.format.AncestorSplit;
@@ -54,9 +51,6 @@ final class ShardDirectory {
 
   /** Guarded by this object's monitor. */
   private long releaseCount;
-
-  /** Guarded by this object's monitor. */
-  private final RangeSet<Long> skippedKeys = TreeRangeSet.create();
 
   /** Guarded by this object's monitor. */
   private final Map<Integer, ShardLoad> loadsByShard = new HashMap<>();
@@ -163,15 +157,6 @@ final class ShardDirectory {
   boolean hasDiscardedLog(int shardId) {
     Entry entry = entries.get(shardId);
     return entry != null && entry.hasDiscardedLog;
-  }
-
-  /** Records that a snapshot has taken {@code range} from a replica that had lost no data. */
-  synchronized void addSkippedRange(KeyRange range) {
-    skippedKeys.add(Range.closedOpen(range.start(), range.end()));
-  }
-
-  synchronized boolean isSkipped(long routeKey) {
-    return skippedKeys.contains(routeKey);
   }
 
   /** Frees a range. The deletion of its rows must have been submitted to the checkpoint writer. */

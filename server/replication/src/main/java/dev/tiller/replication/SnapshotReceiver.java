@@ -39,9 +39,7 @@ final class SnapshotReceiver {
   interface Target {
     @Nullable Replica getReplica();
 
-    boolean hasHistory();
-
-    boolean isMissedPart(Replica current);
+    boolean isMissedPart(Replica current, long startKey, long rangeVersion);
 
     void recordSkippedSplit(
         int childId, int leaderId, InitialVerification inherited, CheckpointBatch batch);
@@ -194,22 +192,18 @@ final class SnapshotReceiver {
       host.snapshotThrottle.receiverPermits.release();
       return false;
     }
-    if (target.isMissedPart(replica) || isUnrecordedPart(replica, range)) {
+    ShardCheckpoint offered = started.offer.getCheckpoint();
+    if (target.isMissedPart(replica, range.start(), offered.getRangeVersion())) {
       target.onSplitSkipped(InitialVerification.UNVERIFIED, range);
       replica = Objects.requireNonNull(target.getReplica());
     }
-    boolean hadLostData = replica.node.getVerification() == Verification.EMPTY;
     transfer = started;
-    ShardCheckpoint offered = started.offer.getCheckpoint();
     CheckpointBatch batch = new CheckpointBatch();
     batch.put(getPartialSnapshotKey(), offered.getRange().toByteString());
     replica.node.onSnapshotAccepted(offered.getApplied());
     recordSkippedSplits(offered, replica.node, batch);
     target.replaceByTombstone(replica, offered.getApplied(), range, batch);
     if (replica.rows.isPresent() && range.end() < oldRange.end()) {
-      if (!hadLostData) {
-        host.directory.addSkippedRange(new KeyRange(range.end(), oldRange.end()));
-      }
       host.directory.replaceRange(oldRange, List.of(range));
     }
     return true;
@@ -221,17 +215,6 @@ final class SnapshotReceiver {
     if (rangeVersion > 0) {
       host.loops.removeRetiredReplicas(shard.shardId, refused.range, rangeVersion);
     }
-  }
-
-  /**
-   * Only its parent's offer names a part. After several missed splits, the part's own offer can
-   * come first, and it must not then count as a lost disk. This covers the parts from before the
-   * broker knew its disk's origin.
-   */
-  private boolean isUnrecordedPart(Replica replica, KeyRange range) {
-    return !target.hasHistory()
-        && replica.node.getVerification() == Verification.EMPTY
-        && host.directory.isSkipped(range.start());
   }
 
   private void recordSkippedSplits(ShardCheckpoint offered, RaftNode node, CheckpointBatch batch) {

@@ -5,6 +5,7 @@ import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestBroker.Disk;
 import dev.tiller.replication.fixture.TestCluster;
@@ -17,10 +18,10 @@ import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.shard.replica.SplitResult;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks when a broker that lacks or lacked a shard's rows counts as an empty voter. */
 class MissingReplicaTest {
@@ -199,14 +200,57 @@ class MissingReplicaTest {
   void missedShardIsNoLostDiskOnlyIfItIsNewerThanTheDiskAndHasTheBrokerAsAVoter() {
     splitWithoutThirdAndEmptySecond();
     removeReplica(third, SHARD_ID, Map.of());
+    // The next process does not know the parent's range.
+    third.restart();
 
-    third.getManager().setDiskOrigin(CHILD_ID, Set.of(CHILD_ID));
+    third.getManager().setDiskOrigin(CHILD_ID, createChildRoutes());
     assertShardWaits(CHILD_ID);
-    third.getManager().setDiskOrigin(SHARD_ID, Set.of());
+    third.getManager().setDiskOrigin(SHARD_ID, Map.of());
     assertShardWaits(CHILD_ID);
-    third.getManager().setDiskOrigin(SHARD_ID, Set.of(CHILD_ID));
+    third.getManager().setDiskOrigin(SHARD_ID, createChildRoutes());
 
     cluster.assertStoresConverge();
+  }
+
+  @Test
+  void shardThatStartsInAFormerRangeIsNoLostDiskWithoutAnOrigin() {
+    splitWithoutThirdAndEmptySecond();
+    removeReplica(third, SHARD_ID, Map.of());
+    assertShardWaits(CHILD_ID);
+
+    third.getManager().setDiskOrigin(Integer.MAX_VALUE, createChildRoutes());
+
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Former ranges are not stored, and a disk without an origin has no other evidence",
+      withExceptions = AssertionError.class)
+  void shardThatStartsInAFormerRangeIsNoLostDiskAfterARestartWithoutAnOrigin() {
+    splitWithoutThirdAndEmptySecond();
+    removeReplica(third, SHARD_ID, Map.of());
+    third.restart();
+
+    third.getManager().setDiskOrigin(Integer.MAX_VALUE, createChildRoutes());
+
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  void erasedDiskStaysEmptyInAPartAfterItsParentIsVerified() {
+    splitShard(SHARD_ID, CHILD_ID, CHILD_START_KEY);
+    moveShard(SHARD_ID, List.of(3, 4, 5));
+    first.crash();
+    startEmpty(second);
+    startEmpty(third);
+    third.getManager().setDiskOrigin(Integer.MAX_VALUE, createChildRoutes());
+    cluster.advanceMs(OBSERVATION_MS);
+    assertThat(getStatus(third, SHARD_ID).verified()).isTrue();
+
+    first.start();
+
+    assertShardWaits(CHILD_ID);
   }
 
   @Test
@@ -217,7 +261,7 @@ class MissingReplicaTest {
     cluster.incrementCounters(1);
     moveShard(SHARD_ID, List.of(1, 2, 4));
     third.start();
-    third.getManager().setDiskOrigin(SHARD_ID, Set.of());
+    third.getManager().setDiskOrigin(SHARD_ID, Map.of());
     removeReplica(third, SHARD_ID, Map.of());
     cluster.waitUntil(() -> third.getMetric("snapshots.installed") == 1);
 
@@ -376,6 +420,12 @@ class MissingReplicaTest {
 
   private Members getMembers(int shardId) {
     return getStatus(cluster.awaitLeader(shardId), shardId).membership();
+  }
+
+  private static Map<Integer, ShardRoute> createChildRoutes() {
+    return Map.of(
+        CHILD_ID,
+        ShardRoute.newBuilder().setShardId(CHILD_ID).setStartKey(CHILD_START_KEY).build());
   }
 
   private static ReplicaStatus getStatus(TestBroker broker, int shardId) {

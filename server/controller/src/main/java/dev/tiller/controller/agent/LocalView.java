@@ -11,7 +11,6 @@ import dev.tiller.protocol.wire.ShardRoute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -97,15 +96,12 @@ final class LocalView {
                     shard -> shard.getRoute().getShardId(), ShardRecord::getMembershipIndex));
     context.environment().replicas().setExclusionIndexes(membershipIndexes);
     context.environment().replicas().setRetiredShards(createRetiredShardTest());
-    Set<Integer> voterShardIds =
+    Map<Integer, ShardRoute> voterRoutes =
         context.metadata().getShards().stream()
-            .map(shard -> shard.getRoute().getShardId())
-            .filter(shardId -> !membershipIndexes.containsKey(shardId))
-            .collect(Collectors.toUnmodifiableSet());
-    context
-        .environment()
-        .replicas()
-        .setDiskOrigin(diskOrigin.getLastEarlierShardId(), voterShardIds);
+            .map(ShardRecord::getRoute)
+            .filter(route -> !membershipIndexes.containsKey(route.getShardId()))
+            .collect(Collectors.toUnmodifiableMap(ShardRoute::getShardId, route -> route));
+    context.environment().replicas().setDiskOrigin(diskOrigin.getLastEarlierShardId(), voterRoutes);
   }
 
   /**

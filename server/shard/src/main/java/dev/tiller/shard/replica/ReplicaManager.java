@@ -1,11 +1,11 @@
 package dev.tiller.shard.replica;
 
 import dev.tiller.protocol.wire.LoopTimes;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
@@ -110,12 +110,14 @@ public interface ReplicaManager {
   /**
    * States that no earlier disk of this broker held a shard with an ID above {@code
    * lastEarlierShardId}. If this disk has no record of such a shard, the broker has only missed its
-   * split, and does not count as a lost disk. That holds even if the shard's parent is retired.
+   * split, and does not count as a lost disk. That holds even if the shard's parent is retired, and
+   * also for a shard with a lower ID that starts within the former range of a local replica.
    *
-   * @param voterShardIds the shards in which this broker is a voter. In any other, it counts as a
-   *     lost disk until a leader offers a snapshot: it may be a former member with an old disk.
+   * @param voterRoutes by ID, the shards in which this broker is a voter. In any other, it counts
+   *     as a lost disk until a leader offers a snapshot: it may be a former member with an old
+   *     disk.
    */
-  void setDiskOrigin(int lastEarlierShardId, Set<Integer> voterShardIds);
+  void setDiskOrigin(int lastEarlierShardId, Map<Integer, ShardRoute> voterRoutes);
 
   /** Sets the cluster's feature level, from which voters may be demoted. */
   void setFeatureLevel(int featureLevel);

@@ -71,9 +71,6 @@ class MissedMergeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A directory of release 0.4 gets its origin only after the splits that it has missed",
-      withExceptions = AssertionError.class)
   void brokerThatIsUpgradedAfterItMissedAMergeIsNoLostDisk() {
     startCluster(SHORT_LOG_SETTINGS);
     createQueues();
@@ -89,9 +86,6 @@ class MissedMergeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replaced disk can be verified before the controller has given it an origin",
-      withExceptions = AssertionError.class)
   void replacedDiskThatCrashedBeforeItsFirstFetchIsNoLostDisk() {
     replaceDiskAndCrash(20_000);
     missMergeAndLoseSecondDisk();
@@ -110,7 +104,6 @@ class MissedMergeScenarioTest {
                 ProtobufRequest.unwrapRequest(body).getController().hasInternal() ? delayMs : 0);
     absent.startProcess();
     scheduler.runForMs(15_000);
-    // An AssertionError here would count as the expected failure.
     checkState(new ReplicaInspector(cluster).areAllVotersVerified(), "a voter is unverified");
     absent.crashProcess(false);
     cluster.getNetwork().setRequestDelayFunction(body -> 0);
