@@ -63,7 +63,6 @@ The second half, the backlog's commits, nacks and leases, and the outbox rows ar
 ## Format 4
 
 `stored-format-4-generator.patch` applies to 82795e42 and writes `data-format-4.zip`, with the two clusters and all contents of format 3. It refuses to overwrite the archive.
-Until the format is released, renew it after a change to stored rows: delete the archive, `git apply` the patch, run `testing/run-test Format4GeneratorTest`, and delete that class.
 
 | Addition | Contents |
 |---|---|
@@ -76,3 +75,22 @@ Until the format is released, renew it after a change to stored rows: delete the
 | A demotion | The shards with one of the two stopped brokers have demoted it. |
 
 The generator requires the counters of tails, merges, demotions and archived segments to be positive. The archive has no SQS queue, backup or unfinished merge.
+
+## Format 5
+
+`stored-format-5-generator.patch` applies to 34a6f2b5, which is release 0.5.0, and writes `data-format-5.zip` (5.8 MB) with all contents of format 4.
+Its short TTL is 4 s instead of 45 s, because that message is sent last: each test of format 4 spends most of its time waiting for it.
+
+| Addition | Field of level 5 |
+|---|---|
+| A worker waits for a held output | An open `ttl_pause` |
+| A producer name was opened twice | `earlier_open_ids` |
+| A subscription was deleted, and a queue was created again | `has_deleted_subscriptions`, `min_send_date_ms` |
+| The SQS API has purged a queue, changed a visibility and delayed two FIFO messages | `purges`, `visibility_changes`, `last_fifo_due_ms` |
+
+A scan of the checkpoint stores of `checkpoint` found each of these fields. The splits and the idempotent send also ran at level 5. The archive has no key with `awaiting_move`, and no move task.
+
+## Backups
+
+`stored-backup-generator.patch` opens the `checkpoint` cluster of its release's format, waits for the short TTL and makes a backup. It wrote `backup-format-4.zip` with the
+libraries of 33602f05, and `backup-format-5.zip` with those of 34a6f2b5. Their outboxes have drained by then; the tests of `cluster recover` restore pending outputs.

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Drains and verifies the backlogs in the archives of formats 3 and 4. */
+/** Drains and verifies the backlogs in the archives of formats 3 to 5. */
 final class StoredBacklog {
   private static final int KEY_COUNT = 1000;
   private static final int NUMBERED_MESSAGE_COUNT = 200;

@@ -13,6 +13,8 @@ import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.broker.server.BrokerServer;
 import dev.tiller.cli.cluster.RecoverCommandRun;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.BackupLocation;
+import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -28,7 +30,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -39,6 +40,8 @@ final class StoredDataArchive {
   private static final String HOST = "127.74.0.1";
   private static final String RECOVERY_HOST = "127.74.0.9";
   private static final int PORT = 27390;
+  private static final List<String> NEW_ADDRESSES =
+      IntStream.range(PORT, PORT + 3).mapToObj(port -> RECOVERY_HOST + ":" + port).toList();
 
   static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -116,12 +119,9 @@ final class StoredDataArchive {
   static void runRecoveredCluster(Path oldDirectory, Consumer<TillerClient> action) {
     runBrokers(
         RECOVERY_HOST,
-        Stream.of("new-1", "new-2", "new-3").map(oldDirectory::resolveSibling).toList(),
+        listNewDirectories(oldDirectory),
         client -> {
-          String addresses =
-              IntStream.range(PORT, PORT + 3)
-                  .mapToObj(port -> RECOVERY_HOST + ":" + port)
-                  .collect(Collectors.joining(","));
+          String addresses = String.join(",", NEW_ADDRESSES);
           Path backupDirectory = oldDirectory.resolveSibling("backup");
           assertThat(
                   RecoverCommandRun.recoverCluster(oldDirectory, backupDirectory, addresses)
@@ -131,6 +131,23 @@ final class StoredDataArchive {
               .isEqualTo(3);
           action.accept(client);
         });
+  }
+
+  /** Runs three new brokers with the newest backup in {@code location}. */
+  static void runRestoredCluster(Path location, Consumer<TillerClient> action) {
+    runBrokers(
+        RECOVERY_HOST,
+        listNewDirectories(location),
+        client -> {
+          RestoreOptions options =
+              RestoreOptions.of(BackupLocation.ofDirectory(location.toString()));
+          client.getAdminClient().restoreCluster(NEW_ADDRESSES, options, progress -> {}).join();
+          action.accept(client);
+        });
+  }
+
+  private static List<Path> listNewDirectories(Path siblingDirectory) {
+    return Stream.of("new-1", "new-2", "new-3").map(siblingDirectory::resolveSibling).toList();
   }
 
   private static void runBrokersUnderLock(

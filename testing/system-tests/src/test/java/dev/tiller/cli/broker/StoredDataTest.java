@@ -141,6 +141,23 @@ class StoredDataTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "wal"})
+  void clusterOfFormatVersion5OpensWhole(String dataSet) throws IOException {
+    extractArchive("data-format-5.zip", directory);
+    Path clusterDirectory = directory.resolve(dataSet);
+    Properties manifest = readManifest(clusterDirectory);
+    StoredDataArchive.runBrokers(
+        "127.74.0.5",
+        listBrokerDirectories(clusterDirectory),
+        client -> {
+          verifyCluster(client, manifest);
+          StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ true);
+          StoredFeatures.verifyFeatures(client, manifest);
+          StoredFormat5Rows.verifyRows(client, manifest, /* areLeasesValid= */ true);
+        });
+  }
+
   private static List<Path> listBrokerDirectories(Path clusterDirectory) {
     return IntStream.rangeClosed(1, 5)
         .mapToObj(id -> clusterDirectory.resolve("broker-" + id))
@@ -167,7 +184,7 @@ class StoredDataTest {
 
   /** The cluster of format 2 has one replica on three brokers. */
   @ParameterizedTest
-  @CsvSource({"2, checkpoint", "2, wal", "3, wal", "4, checkpoint"})
+  @CsvSource({"2, checkpoint", "2, wal", "3, wal", "4, checkpoint", "5, wal"})
   void clusterIsRecoveredWholeWithThreeReplicas(int formatVersion, String dataSet)
       throws IOException {
     extractArchive("data-format-" + formatVersion + ".zip", directory);
@@ -175,34 +192,49 @@ class StoredDataTest {
     Properties manifest = readManifest(clusterDirectory);
 
     StoredDataArchive.runRecoveredCluster(
-        clusterDirectory,
-        client -> {
-          LowLevelClient operations = client.getLowLevelClient();
-          verifyDescriptions(client.getAdminClient(), "", "ready");
-          assertThat(List.of(KEY, "prepared"))
-              .map(
-                  key ->
-                      new String(operations.readState("source", key).join().orElseThrow(), UTF_8))
-              .containsExactly("state 2", "prepared");
-          consumeExactly(operations, "first", "first 1", "first 2");
-          assertThat(consumeMessages(operations, "second", 3))
-              .containsSubsequence("second 1", "second 2")
-              .contains("y".repeat(2000));
-          assertThat(consumeMessages(operations, "source", 1)).hasSize(1);
-          consumeExactly(operations, "anonymous", "anonymous 1");
-          consumeExactly(operations, "ready", "x".repeat(2000), "last");
-          consumeExactly(operations, "delayed", "immediate", "earlier", "later");
-          verifyRedrive(client, null);
-          verifySplitQueue(client);
-          assertThat(operations.openProducer("producer").join().nextSequence())
-              .isEqualTo(Long.parseLong(manifest.getProperty("producer.next-sequence")));
-          if (formatVersion >= 3) {
-            StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ false);
-          }
-          if (formatVersion >= 4) {
-            StoredFeatures.verifyFeatures(client, manifest);
-          }
-        });
+        clusterDirectory, client -> verifyRestoredCluster(client, manifest, formatVersion));
+  }
+
+  /** The release of each format has backed up the archived cluster of that format. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void backupIsRestoredWhole(int formatVersion) throws IOException {
+    extractArchive("backup-format-" + formatVersion + ".zip", directory);
+    Properties manifest = readManifest(directory);
+
+    StoredDataArchive.runRestoredCluster(
+        directory.resolve("backups"),
+        client -> verifyRestoredCluster(client, manifest, formatVersion));
+  }
+
+  private static void verifyRestoredCluster(
+      TillerClient client, Properties manifest, int formatVersion) {
+    LowLevelClient operations = client.getLowLevelClient();
+    verifyDescriptions(client.getAdminClient(), "", "ready");
+    assertThat(List.of(KEY, "prepared"))
+        .map(key -> new String(operations.readState("source", key).join().orElseThrow(), UTF_8))
+        .containsExactly("state 2", "prepared");
+    consumeExactly(operations, "first", "first 1", "first 2");
+    assertThat(consumeMessages(operations, "second", 3))
+        .containsSubsequence("second 1", "second 2")
+        .contains("y".repeat(2000));
+    assertThat(consumeMessages(operations, "source", 1)).hasSize(1);
+    consumeExactly(operations, "anonymous", "anonymous 1");
+    consumeExactly(operations, "ready", "x".repeat(2000), "last");
+    consumeExactly(operations, "delayed", "immediate", "earlier", "later");
+    verifyRedrive(client, null);
+    verifySplitQueue(client);
+    assertThat(operations.openProducer("producer").join().nextSequence())
+        .isEqualTo(Long.parseLong(manifest.getProperty("producer.next-sequence")));
+    if (formatVersion >= 3) {
+      StoredBacklog.verifyBacklog(client, manifest, /* areLeasesValid= */ false);
+    }
+    if (formatVersion >= 4) {
+      StoredFeatures.verifyFeatures(client, manifest);
+    }
+    if (formatVersion >= 5) {
+      StoredFormat5Rows.verifyRows(client, manifest, /* areLeasesValid= */ false);
+    }
   }
 
   @ParameterizedTest

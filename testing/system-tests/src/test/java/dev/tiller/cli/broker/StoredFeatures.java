@@ -114,8 +114,7 @@ final class StoredFeatures {
     assertThat(admin.getQueue("team.paced").join().maxDeliveryRate()).isEqualTo(50);
   }
 
-  private static void assertBodies(
-      LowLevelClient operations, String queue, String... expectedBodies) {
+  static void assertBodies(LowLevelClient operations, String queue, String... expectedBodies) {
     assertThat(StoredBacklog.drainQueue(operations, queue, expectedBodies.length))
         .as(queue)
         .map(StoredBacklog::decodeBody)
