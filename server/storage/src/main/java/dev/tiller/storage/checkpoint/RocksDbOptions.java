@@ -15,7 +15,6 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.Statistics;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.TickerType;
@@ -34,7 +33,6 @@ final class RocksDbOptions implements AutoCloseable {
   private static final double BLOB_GARBAGE_FRACTION = 0.5;
   private static final int MAX_OPEN_FILE_COUNT = 4096;
   private static final long MIB = 1 << 20;
-  private static final long REFILL_PERIOD_US = 3000;
 
   /**
    * Bounds what a cache miss reads. The whole filter of a file of tombstones has several MiB, so
@@ -63,14 +61,12 @@ final class RocksDbOptions implements AutoCloseable {
   private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final TablePropertiesCollectorFactory tombstoneCollector;
   private final Cache cache;
-  private final RateLimiter rateLimiter;
-  private final long maxWriteBytesPerS;
+  private final WriteRateLimiter rateLimiter;
   private final Options options = new Options();
 
   RocksDbOptions(RocksDbSettings settings) {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, CACHE_METADATA_FRACTION);
-    maxWriteBytesPerS = settings.maxWriteBytesPerS();
-    rateLimiter = new RateLimiter(maxWriteBytesPerS, REFILL_PERIOD_US);
+    rateLimiter = new WriteRateLimiter(settings.maxWriteBytesPerS());
     long windowRowCount =
         Math.max(
             MIN_TOMBSTONE_WINDOW_ROW_COUNT,
@@ -81,7 +77,7 @@ final class RocksDbOptions implements AutoCloseable {
     options
         .setStatistics(statistics)
         // A memtable that is written at the disk's full speed delays the log's flushes.
-        .setRateLimiter(rateLimiter)
+        .setRateLimiter(rateLimiter.getNativeLimiter())
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -142,13 +138,13 @@ final class RocksDbOptions implements AutoCloseable {
 
   /** See {@link CheckpointStore#limitWriteRate}. */
   long limitWriteRate(long bytesPerS) {
-    rateLimiter.setBytesPerSecond(Math.min(bytesPerS, maxWriteBytesPerS));
-    return rateLimiter.getTotalBytesThrough();
+    rateLimiter.setRate(bytesPerS);
+    return rateLimiter.getGrantedBytes();
   }
 
   /** Returns a sum that grows with each write, sync or read of a flush or compaction. */
   long getWriteProgress() {
-    return rateLimiter.getTotalBytesThrough()
+    return rateLimiter.getGrantedBytes()
         + statistics.getTickerCount(TickerType.COMPACT_READ_BYTES)
         + SYNC_HISTOGRAMS.stream()
             .mapToLong(type -> statistics.getHistogramData(type).getCount())
