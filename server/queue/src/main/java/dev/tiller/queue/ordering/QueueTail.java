@@ -23,6 +23,12 @@ public final class QueueTail {
   /** A slower tail has fewer partitions, since each needs reads of its own. */
   private static final int MIN_PARTITION_MESSAGES_PER_S = 500;
 
+  /** Limits {@link #closedArrivalBytes}, and so what a split copies during one commit. */
+  private static final int MAX_CLOSED_ARRIVAL_PAGES = 16;
+
+  /** About what a message row and a key row have beside the message's content. */
+  private static final int COPY_OVERHEAD_BYTES = 100;
+
   /** Disjoint and in ascending order. A partition is removed with its last row. */
   final List<TailPartition> partitions = new ArrayList<>(0);
 
@@ -73,6 +79,9 @@ public final class QueueTail {
 
   private long storedEndKey = Long.MAX_VALUE;
 
+  /** What has joined closed partitions, less what their emptying has copied in return. */
+  private long closedArrivalBytes;
+
   /** Returns the partition that has {@code routeKey}, or null. */
   public @Nullable TailPartition findPartition(long routeKey) {
     for (int index = 0; index < partitions.size(); index++) {
@@ -101,6 +110,28 @@ public final class QueueTail {
   /** Returns whether {@code partition} must be emptied for a split. */
   boolean isClosed(TailPartition partition) {
     return !splitKeys.isEmpty() && splitKeys.stream().anyMatch(partition::isDividedBy);
+  }
+
+  /** Counts a message that has joined a closed partition. */
+  void recordClosedArrival(StoredMessage message, int pageBytes) {
+    closedArrivalBytes =
+        Math.min(
+            closedArrivalBytes + estimateCopyBytes(message),
+            (long) MAX_CLOSED_ARRIVAL_PAGES * pageBytes);
+  }
+
+  /** Returns whether the copy of {@code message} only makes up for arrivals, and then counts it. */
+  boolean tryOffsetArrivals(StoredMessage message) {
+    long sizeBytes = estimateCopyBytes(message);
+    if (closedArrivalBytes < sizeBytes) {
+      return false;
+    }
+    closedArrivalBytes -= sizeBytes;
+    return true;
+  }
+
+  private static long estimateCopyBytes(StoredMessage message) {
+    return (long) message.content().getSizeBytes() + COPY_OVERHEAD_BYTES;
   }
 
   void addPartition(TailPartition partition) {

@@ -235,24 +235,38 @@ public final class TailAdmitter implements ShardComponent {
         && !runtime.store.isDiskReserveLow();
   }
 
-  /** Admits one read's worth of each partition that the policy or a split wants empty. */
+  /**
+   * Admits one read's worth of each partition that the policy or a split wants empty, per commit. A
+   * split also gets as much as has arrived meanwhile, or a busy partition would never be empty.
+   */
   private void admitForcedMessages(QueueState queue) {
     QueueTail tail = queue.getTail();
     if (!isEmptying(queue)) {
       return;
     }
     boolean admitted = false;
+    boolean hasOffsetArrivals = false;
     for (TailPartition partition : tail.listWaitingPartitions()) {
       if (isForced(tail, partition) && canAdmit(queue) && partition.prefetchedRows.isEmpty()) {
         prefetcher.requestRows(queue, partition, FORCED_READ_PAGES * runtime.sizes.pageRows());
       }
       while (!partition.prefetchedRows.isEmpty() && isForced(tail, partition) && canAdmit(queue)) {
+        StoredMessage message = partition.prefetchedRows.element().message();
+        long copiedBytes = tail.copiedBytes;
         admitMessage(partition, Purpose.STORAGE);
         admitted = true;
+        if (tail.isClosed(partition)
+            && !runtime.store.isDiskFull()
+            && tail.tryOffsetArrivals(message)) {
+          tail.copiedBytes = copiedBytes;
+          hasOffsetArrivals = true;
+        }
       }
     }
-    // No worker paces this admission, so the log does.
-    if (admitted && !tail.paused) {
+    if (hasOffsetArrivals) {
+      scheduleQueue(queue);
+    } else if (admitted && !tail.paused) {
+      // No worker paces this admission, so the log does.
       pauseAdmission(queue);
     }
   }

@@ -111,6 +111,9 @@ public final class TailEditor {
     }
     partition.hasAttachedRows |= view.isTimer() || message.attributes().getBodyNumber() != 0;
     tail.waitingCount++;
+    if (tail.isClosed(partition)) {
+      tail.recordClosedArrival(message, runtime.sizes.pageBytes());
+    }
     BufferWriter writer = beginRow(partition, ++partition.lastPosition);
     runtime.store.beginValue();
     TailRow.writeHeader(writer, routeKey, key, unkeyed);
