@@ -87,7 +87,12 @@ final class CheckpointScheduler {
     limits = settings.checkpoints();
     collector =
         new SegmentCollector(
-            storage, disk, eventLoop, metrics.copiedValueBytes, limits.intervalMs());
+            storage,
+            disk,
+            eventLoop,
+            metrics.copiedValueBytes,
+            limits.intervalMs(),
+            limits.walBytes());
   }
 
   /** Starts scheduling, from any thread, after every loop's start has been queued. */

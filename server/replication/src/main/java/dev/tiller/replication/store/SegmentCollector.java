@@ -1,5 +1,6 @@
 package dev.tiller.replication.store;
 
+import com.google.common.collect.Sets;
 import dev.tiller.storage.wal.Segment;
 import dev.tiller.storage.wal.SegmentReferences.Usage;
 import dev.tiller.storage.wal.WriteAheadLog;
@@ -25,12 +26,19 @@ public final class SegmentCollector {
   /** A backlog is draining if it loses one part in this many between two sweeps. */
   private static final int DRAIN_DIVISOR = 32;
 
+  /**
+   * The released segments may take this many times the live values, whatever their age. A segment
+   * that is copied for this limit therefore has under a third of live bytes.
+   */
+  private static final int MAX_SIZE_FACTOR = 3;
+
   private final OpenStorage storage;
   private final WriteAheadLog wal;
   private final DiskMonitor disk;
   private final EventLoop eventLoop;
   private final Counter copiedBytes;
   private final long intervalMs;
+  private final long toleratedBytes;
   private boolean isRunning;
   private boolean isRequested = true;
   private Set<Segment> sparseSegments = Set.of();
@@ -40,24 +48,37 @@ public final class SegmentCollector {
   private long checkpointPosition;
   private long previousLiveBytes;
 
+  /**
+   * The most live bytes in this interval. A backlog that drains does not lower the limit at once.
+   */
+  private long peakLiveBytes;
+
+  /** The same for the previous interval. */
+  private long previousPeakLiveBytes;
+
   /** The checkpoint position at the start of this interval. */
   private long intervalPosition;
 
   /** The same for the previous interval. Later values are likely to be deleted soon. */
   private long oldPosition;
 
-  /** Survivors are copied after {@code intervalMs} at the earliest, unless space is short. */
+  /**
+   * Survivors are copied after {@code intervalMs} at the earliest, unless space is short or the
+   * segments exceed their limit by {@code toleratedBytes}.
+   */
   public SegmentCollector(
       OpenStorage storage,
       DiskMonitor disk,
       EventLoop eventLoop,
       Counter copiedBytes,
-      long intervalMs) {
+      long intervalMs,
+      long toleratedBytes) {
     this.storage = storage;
     this.disk = disk;
     this.eventLoop = eventLoop;
     this.copiedBytes = copiedBytes;
     this.intervalMs = intervalMs;
+    this.toleratedBytes = toleratedBytes;
     wal = storage.getWal();
   }
 
@@ -81,6 +102,8 @@ public final class SegmentCollector {
       isRequested |= batchCount != sweptBatchCount || oldPosition != intervalPosition;
       oldPosition = intervalPosition;
       intervalPosition = getCompletePosition();
+      previousPeakLiveBytes = peakLiveBytes;
+      peakLiveBytes = 0;
     }
     boolean isDue = !sparseSegments.isEmpty() || (isRequested && startMs >= earliestSweepMs);
     if (isRunning || referencedBytes == 0 || !isDue || storage.getStore().isDamaged()) {
@@ -116,20 +139,43 @@ public final class SegmentCollector {
       return;
     }
     earliestSweepMs = eventLoop.getMonotonicMs() + result.summaryCount() / MAX_SUMMARIES_PER_MS;
-    List<Usage> usages =
-        result.usages().stream()
-            .filter(usage -> usage.segment().getEndPosition() <= endPosition)
-            .toList();
-    long liveBytes = usages.stream().mapToLong(Usage::liveBytes).sum();
+    Set<Segment> oldSegments = selectOldSegments(filterUsages(result.usages(), endPosition));
+    Set<Segment> excessSegments = selectExcessSegments(result.usages());
+    sparseSegments = Sets.union(oldSegments, excessSegments).immutableCopy();
+  }
+
+  private Set<Segment> selectOldSegments(List<Usage> usages) {
+    long liveBytes = sumLiveBytes(usages);
     boolean isDraining = liveBytes < previousLiveBytes - previousLiveBytes / DRAIN_DIVISOR;
     previousLiveBytes = liveBytes;
     if (isDraining && disk.canArchiveSegments()) {
       // The survivors will probably be consumed too. If not, the next interval's sweep copies them.
       sweptBatchCount = -1;
-      return;
+      return Set.of();
     }
-    sparseSegments =
-        SparseSegments.selectSegments(
-            usages, disk.getBytesAboveReserve(), disk.getRecoveryBytes() / 3);
+    return SparseSegments.selectSegments(usages, disk.getBytesAboveReserve(), getMaxCopyBytes());
+  }
+
+  /** Copying would not free the segments that are still kept for followers. */
+  private Set<Segment> selectExcessSegments(List<Usage> usages) {
+    peakLiveBytes = Math.max(peakLiveBytes, sumLiveBytes(usages));
+    long maxSizeBytes =
+        MAX_SIZE_FACTOR * Math.max(peakLiveBytes, previousPeakLiveBytes) + toleratedBytes;
+    return SparseSegments.selectExcessSegments(
+        filterUsages(usages, wal.getReadablePosition()), maxSizeBytes, getMaxCopyBytes());
+  }
+
+  private long getMaxCopyBytes() {
+    return disk.getRecoveryBytes() / 3;
+  }
+
+  private static List<Usage> filterUsages(List<Usage> usages, long endPosition) {
+    return usages.stream()
+        .filter(usage -> usage.segment().getEndPosition() <= endPosition)
+        .toList();
+  }
+
+  private static long sumLiveBytes(List<Usage> usages) {
+    return usages.stream().mapToLong(Usage::liveBytes).sum();
   }
 }

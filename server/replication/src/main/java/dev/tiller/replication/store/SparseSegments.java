@@ -34,10 +34,7 @@ final class SparseSegments {
             liveBytes / MIN_GARBAGE_DIVISOR, Math.min(liveBytes, spareBytes / SPARE_SPACE_DIVISOR));
     Set<Segment> selected = new HashSet<>();
     long copyBytes = 0;
-    for (Usage usage :
-        usages.stream()
-            .sorted(Comparator.comparingDouble(SparseSegments::getLiveFraction))
-            .toList()) {
+    for (Usage usage : sortSparsestFirst(usages)) {
       copyBytes += usage.liveBytes();
       boolean isSparse = usage.liveBytes() < usage.segment().sizeBytes() / SPARSE_DIVISOR;
       if ((!isSparse && garbageBytes <= maxGarbageBytes)
@@ -48,6 +45,33 @@ final class SparseSegments {
       garbageBytes -= getGarbageBytes(usage);
     }
     return selected;
+  }
+
+  /**
+   * Selects the sparsest segments until the others take at most {@code maxSizeBytes}.
+   *
+   * @param maxCopyBytes as for {@link #selectSegments}
+   */
+  static Set<Segment> selectExcessSegments(
+      List<Usage> usages, long maxSizeBytes, long maxCopyBytes) {
+    long sizeBytes = usages.stream().mapToLong(usage -> usage.segment().sizeBytes()).sum();
+    Set<Segment> selected = new HashSet<>();
+    long copyBytes = 0;
+    for (Usage usage : sortSparsestFirst(usages)) {
+      copyBytes += usage.liveBytes();
+      if (sizeBytes <= maxSizeBytes || (copyBytes > maxCopyBytes && !selected.isEmpty())) {
+        break;
+      }
+      selected.add(usage.segment());
+      sizeBytes -= usage.segment().sizeBytes();
+    }
+    return selected;
+  }
+
+  private static List<Usage> sortSparsestFirst(List<Usage> usages) {
+    return usages.stream()
+        .sorted(Comparator.comparingDouble(SparseSegments::getLiveFraction))
+        .toList();
   }
 
   private static long getGarbageBytes(Usage usage) {
