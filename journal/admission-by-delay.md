@@ -93,9 +93,8 @@ Unless stated, release 0.4 (33602f05) and the change alternated three times on a
 
 The first drain of 87b9e3bd printed nothing; that commit had the bug that halts a broker. The host withheld CPU time from most of the drains, above all from the first and third of release 0.4.
 
-**With 1.5 times the peak on three brokers that lack CPU time, the change loses a fifth.** 87b9e3bd, which ignores the wait of grants, reached 270 and 234 thousand there, against 257 and 248 before. So we suspect that signal:
-these workers have credit, their grants wait for rounds, and each queue's quota already bounds that backlog. Counting only grants that waited for credit is the next thing to try. The change stays, because
-it gains 26% on [200 brokers](overload-at-full-size.md) and more than doubles the rate on saturated disks.
+**With 1.5 times the peak on three brokers, the change lost a fifth in those runs.** 87b9e3bd, which ignores the wait of grants, reached 270 and 234 thousand there, against 257 and 248 before. So we suspected that signal.
+[A later comparison](#the-loss-on-three-brokers) did not confirm it.
 
 The variants ran on 3 cores per broker, beside other work on other cores, with steps of 12 s. Release 0.4 ran once, between the first two runs of 28f853cc.
 
@@ -109,3 +108,23 @@ The variants ran on 3 cores per broker, beside other work on other cores, with s
 The host withheld 473 CPU seconds from the run that had 8,389 ms. At 250 MB/s the disks were 82 to 85% busy, and we did not find what else limited them. `freight.json` exceeds 100% because its commits cost 7 KB.
 
 Not measured: five minutes of `freight.json`, `freight-lag.json`, the peaks of the other workloads, the stalls of a failover, and a backup under load.
+
+## The loss on three brokers
+
+The same case ran on another host of 32 cores, with steps of 8 s at 160, 290, 400 and 400 thousand commits/s. A build of 34a6f2b5 printed each shard's delays twice a second, and had two switches.
+Its three variants alternated with release 0.4 three times, and every run verified all effects. The delays are means over the last step, of the shards that take sends.
+
+| Build | The two steps at 400, thousand commits/s | Log's delay, ms | Grants' delay before its weight of 0.5, ms | Share of the time under a limit |
+|---|---|---|---|---|
+| Release 0.4 | 247, 230; 281, 277; 278, 286 | | | |
+| Unchanged | 268, 254; 269, 243; 283, 273 | 7; 25; 15 | 4; 24; 15 | 1%; 42%; 19% |
+| Without the wait of grants | 270, 273; 275, 264; 266, 275 | 10; 14; 20 | 8; 12; 20 | 0%; 0%; 25% |
+| A target of 80 ms | 273, 251; 197, 242; 268, 263 | 19; 62; 12 | 24; 84; 8 | 2%; 74%; 0% |
+
+- **The loss did not repeat.** The means are 267 thousand for release 0.4 and 265 for the unchanged build.
+- **Wrong guess:** the wait of grants. Its weighted mean was about half of the log's delay or less, so it seldom set the limit. The mean without it is 271, which is within the noise.
+- The two lowest candidates had the longest delays of the log. The three brokers share one virtual disk, whose delay varied ninefold between runs. In a run beside other work, it swung between 0 and 90 ms within seconds, and the limit followed it.
+- A higher target did not help. We cannot say what release 0.4 would have reached on the disk of that slow run.
+- The simulator does not show the loss: with three brokers that lack CPU time and have steady disks, 34a6f2b5 holds 1,925 commits/s and release 0.4 holds 1,616.
+
+Nothing was changed. What remains to try is a limit that tests whether a longer queue raises the disk's rate, which needs a repeatable disk with such delays first.
