@@ -94,7 +94,8 @@ class IdempotentSendTest {
             namespace,
             Duration.ofMinutes(5),
             0,
-            0);
+            0,
+            null);
     CompletableFuture<?> send = ClientGroup.sendIdempotent(cluster.client, List.of(message));
     Call firstAttempt = cluster.takeCall(SEND);
     cluster.manualLookups = true;

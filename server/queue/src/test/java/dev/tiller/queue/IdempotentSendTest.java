@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -351,6 +352,21 @@ class IdempotentSendTest {
     assertThat(drainQueue()).containsExactly("a", "b");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 2"})
+  void refusedAttemptIsStoredOnlyByItsOwnExecutionOrTheNextAttempt(
+      long attemptId, long executionId) {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxDepth(1));
+    sendMessage(createSend("other", "stored"));
+    assertThat(sendAttempt(1, 1).getFailure().getCode()).isEqualTo(FailureCode.OVERLOADED);
+    assertThat(drainQueue()).containsExactly("stored");
+
+    assertThat(sendAttempt(1, 2).getFailure().getCode()).isEqualTo(FailureCode.CONFLICT);
+
+    assertThat(sendAttempt(attemptId, executionId).hasFailure()).isFalse();
+    assertThat(sendAttempt(1, 2).getDuplicate()).isTrue();
+  }
+
   @Test
   void purgeKeepsRecordsAndDeletionRemovesThem() {
     sendMessage(createSend("key", "a"));
@@ -404,6 +420,12 @@ class IdempotentSendTest {
         .setExactWindowMs(5000)
         .setEntryIndex(entryIndex);
     return message.setBody(ByteString.copyFromUtf8(Integer.toString(entryIndex)));
+  }
+
+  private IdempotentResult sendAttempt(long attemptId, long executionId) {
+    OutgoingMessage.Builder message = createSend("key", "call");
+    editIdempotency(message).setAttemptId(attemptId).setExecutionId(executionId);
+    return sendMessage(message);
   }
 
   private static Idempotency.Builder editIdempotency(OutgoingMessage.Builder message) {

@@ -1,6 +1,7 @@
 package dev.tiller.sqs;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.spi.IdempotentMessage;
@@ -14,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code SendMessage} or {@code SendMessageBatch}, as idempotent sends. */
 final class SendActions {
@@ -112,12 +115,13 @@ final class SendActions {
       group.forEach(pending -> pending.result().completeExceptionally(refusal));
       return;
     }
+    IdempotentMessage.Attempt attempt = createAttempt(invocationKey);
     List<PendingEntry> accepted = new ArrayList<>();
     List<IdempotentMessage> messages = new ArrayList<>();
     for (int index = 0; index < group.size(); index++) {
       PendingEntry pending = group.get(index);
       try {
-        messages.add(pending.entry().applySettings(settings, date, invocationKey, index));
+        messages.add(pending.entry().applySettings(settings, date, invocationKey, index, attempt));
         accepted.add(pending);
       } catch (SqsException refusal) {
         pending.result().completeExceptionally(request.getCallOutcome(refusal));
@@ -146,11 +150,23 @@ final class SendActions {
             });
   }
 
+  private IdempotentMessage.@Nullable Attempt createAttempt(String invocationKey) {
+    if (!request.hasAttemptNumber()) {
+      return null;
+    }
+    long callHash =
+        SendEntry.truncateKey(invocationKey) ^ ((long) queue.hashCode() << Integer.SIZE);
+    return new IdempotentMessage.Attempt(
+        callHash + request.getAttemptNumber(), ThreadLocalRandom.current().nextLong());
+  }
+
   /**
    * Records the failure of one group in this attempt, and returns what is true of the whole call.
    */
   private SqsException recordFailure(String invocationKey, Throwable failure) {
-    SqsException exception = SqsException.fromFailure(failure);
+    // After a conflict, the copy that was refused first may be repeated by its gateway and stored.
+    SqsException exception =
+        SqsException.fromFailure(failure, Map.of(ErrorCode.CONFLICT, SqsError.INTERNAL_FAILURE));
     if (exception.getError() == SqsError.INTERNAL_FAILURE) {
       return exception;
     }

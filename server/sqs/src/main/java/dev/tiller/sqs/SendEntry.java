@@ -7,6 +7,7 @@ import dev.tiller.client.IdempotentReceipt;
 import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.spi.IdempotentMessage;
+import dev.tiller.client.proxy.spi.IdempotentMessage.Attempt;
 import dev.tiller.client.proxy.spi.IdempotentMessage.Namespace;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.protocol.Limits;
@@ -93,7 +94,11 @@ final class SendEntry {
    * @param entryIndex the entry's index among those
    */
   IdempotentMessage applySettings(
-      SqsSettings settings, Instant date, String invocationKey, int entryIndex) {
+      SqsSettings settings,
+      Instant date,
+      String invocationKey,
+      int entryIndex,
+      @Nullable Attempt attempt) {
     int maxBytes = QueueAttributes.getMaxMessageBytes(settings);
     if (sizeBytes > maxBytes) {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
@@ -114,7 +119,8 @@ final class SendEntry {
             Namespace.SQS_BATCH_INVOCATION,
             INVOCATION_WINDOW,
             entryIndex,
-            0)
+            0,
+            attempt)
         : new IdempotentMessage(
             delayed,
             deduplicationKey,
@@ -122,7 +128,13 @@ final class SendEntry {
             Namespace.SQS_DEDUPLICATION,
             DEDUPLICATION_WINDOW,
             0,
-            ByteBuffer.wrap(Base64.getDecoder().decode(invocationKey)).getLong());
+            truncateKey(invocationKey),
+            attempt);
+  }
+
+  /** Returns the first 64 bits of a result of {@link #hashInvocation}. */
+  static long truncateKey(String invocationKey) {
+    return ByteBuffer.wrap(Base64.getDecoder().decode(invocationKey)).getLong();
   }
 
   /** Call it once. */

@@ -78,8 +78,8 @@ final class SqsException extends RuntimeException {
         });
   }
 
-  private static SqsException fromFailure(
-      @Nullable Throwable failure, Map<ErrorCode, SqsError> errors) {
+  /** Converts a failure of an action that has its own {@code errors} for some codes. */
+  static SqsException fromFailure(@Nullable Throwable failure, Map<ErrorCode, SqsError> errors) {
     if (failure instanceof CompletionException) {
       return fromFailure(failure.getCause(), errors);
     }

@@ -10,6 +10,7 @@ import dev.tiller.sqs.RawCaller.Reply;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -101,17 +102,39 @@ class OutcomeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the gateway that has refused an attempt remembers it",
-      withExceptions = AssertionError.class)
   void copyOfARefusedAttemptIsNotStoredByAnotherBroker() {
     TestQueue queue = refuseFirstAttempt();
 
-    Reply copy =
-        sendAttemptAt(
-            TestBrokers.getSharedCluster().getBroker(1).getHttpUrl(), queue, "refused", 1);
+    String endpoint = TestBrokers.getSharedCluster().getBroker(1).getHttpUrl();
 
-    assertThat(copy.status()).isNotEqualTo(200);
+    assertThat(sendAttemptAt(endpoint, queue, "refused", 1, "a").status()).isEqualTo(500);
+    assertThat(sendAttemptAt(endpoint, queue, "refused", 2, "a").status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No shard has seen the refusal, so the copy looks like a first attempt",
+      withExceptions = AssertionError.class)
+  void copyOfAnAttemptThatReachedNoShardIsNotStoredByAnotherBroker() {
+    TestQueue queue = TestQueue.createFifo(sqs, "MaximumMessageSize", "1024");
+    String body = "x".repeat(1025);
+    if (sendAttemptAt(TestBrokers.getSharedEndpoint(), queue, "refused", 1, body).status() != 400) {
+      throw new IllegalStateException("MaximumMessageSize has admitted the first attempt");
+    }
+    sqs.setQueueAttributes(
+        change ->
+            change
+                .queueUrl(queue.url())
+                .attributesWithStrings(Map.of("MaximumMessageSize", "2048")));
+    String endpoint = TestBrokers.getSharedCluster().getBroker(1).getHttpUrl();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                sendAttemptAt(endpoint, queue, UUID.randomUUID().toString(), 1, body).status()
+                    == 200);
+
+    assertThat(sendAttemptAt(endpoint, queue, "refused", 1, body).status()).isNotEqualTo(200);
   }
 
   /** Returns a queue that has room again. */
@@ -132,16 +155,16 @@ class OutcomeTest {
   }
 
   private static Reply sendAttempt(TestQueue queue, String invocationId, int attempt) {
-    return sendAttemptAt(TestBrokers.getSharedEndpoint(), queue, invocationId, attempt);
+    return sendAttemptAt(TestBrokers.getSharedEndpoint(), queue, invocationId, attempt, "a");
   }
 
   private static Reply sendAttemptAt(
-      String endpoint, TestQueue queue, String invocationId, int attempt) {
+      String endpoint, TestQueue queue, String invocationId, int attempt, String body) {
     return RawCaller.callActionAt(
         endpoint + "/",
         "SendMessage",
-        "{'QueueUrl': '%s', 'MessageBody': 'a', 'MessageGroupId': 'group', 'MessageDeduplicationId': '%s'}"
-            .formatted(queue.url(), invocationId),
+        "{'QueueUrl': '%s', 'MessageBody': '%s', 'MessageGroupId': 'group', 'MessageDeduplicationId': '%s'}"
+            .formatted(queue.url(), body, invocationId),
         "amz-sdk-invocation-id",
         invocationId,
         ATTEMPT_HEADER,

@@ -106,11 +106,14 @@ public final class IdempotentSender {
     Errors.throwIfRefused(
         Validation.checkRange("created_at_ms", createdAtMs, 1, IdempotentSends.MAX_CREATED_AT_MS));
     String key = StagedMessage.checkText("idempotency_key", message.idempotencyKey());
+    IdempotentMessage.Attempt attempt = message.attempt();
     Idempotency idempotency =
         Idempotency.newBuilder()
             .setKey(ByteString.copyFromUtf8(key))
             .setCreatedAtMs(createdAtMs)
             .setInvocationHash(message.invocationHash())
+            .setAttemptId(attempt == null ? 0 : attempt.attemptId())
+            .setExecutionId(attempt == null ? 0 : attempt.executionId())
             .setEntryIndex(message.entryIndex())
             .setNamespace(Idempotency.Namespace.valueOf(message.namespace().name()))
             .setExactWindowMs(

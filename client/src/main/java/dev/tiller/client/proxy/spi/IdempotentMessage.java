@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     one key, and is otherwise 0
  * @param invocationHash unless 0, a repeat with this hash is a duplicate after {@code exactWindow}
  *     too
+ * @param attempt null if the caller does not number its attempts
  */
 public record IdempotentMessage(
     Message message,
@@ -23,7 +24,16 @@ public record IdempotentMessage(
     Namespace namespace,
     Duration exactWindow,
     int entryIndex,
-    long invocationHash) {
+    long invocationHash,
+    @Nullable Attempt attempt) {
+  /**
+   * Once a shard has refused an attempt, its other executions fail with {@code CONFLICT}.
+   *
+   * @param attemptId the same in all copies of the caller's request, and not 0
+   * @param executionId different in each copy
+   */
+  public record Attempt(long attemptId, long executionId) {}
+
   /** Who has chosen the key. Equal keys in different namespaces are unrelated. */
   public enum Namespace {
     APPLICATION,
@@ -33,6 +43,6 @@ public record IdempotentMessage(
 
   /** Creates a message with an application's key. */
   public IdempotentMessage(Message message, String idempotencyKey, @Nullable Instant createdAt) {
-    this(message, idempotencyKey, createdAt, Namespace.APPLICATION, Duration.ZERO, 0, 0);
+    this(message, idempotencyKey, createdAt, Namespace.APPLICATION, Duration.ZERO, 0, 0, null);
   }
 }

@@ -210,6 +210,10 @@ public final class IdempotentSendHandler {
       }
       long windowMs = IdempotentSends.getWindowMs(queue.getSettings());
       Failure failure = checkCreationTime(idempotency.getCreatedAtMs(), windowMs);
+      if (failure == null && runtime.refusedAttempts.isRefusedCopy(idempotency)) {
+        failure =
+            Failures.create(FailureCode.CONFLICT, "another copy of this request has been refused");
+      }
       if (failure == null && expansion != null) {
         failure = expansion.checkSize();
       }
@@ -220,6 +224,7 @@ public final class IdempotentSendHandler {
         failure = checkAdmission(index);
       }
       if (failure != null) {
+        runtime.refusedAttempts.recordRefusal(idempotency);
         return IdempotentResult.newBuilder().setFailure(failure);
       }
       admission.getQuotas().recordSend(queueId);

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param stateCache this loop's own cache
  * @param stateFilter this loop's own filter
  * @param idempotencyFilter this loop's own filter; once used, they take half of {@code sessions}
+ * @param refusedAttempts this loop's own table
  */
 public record QueueMemory(
     MemoryBudget pinned,
@@ -35,7 +36,8 @@ public record QueueMemory(
     WorkBudgets work,
     StateCache stateCache,
     RowFilter stateFilter,
-    RowFilter idempotencyFilter) {
+    RowFilter idempotencyFilter,
+    RefusedAttempts refusedAttempts) {
 
   /** Twice the size of the largest subscription. */
   private static final long MIN_SUBSCRIPTION_BYTES = 64 << 20;
@@ -93,7 +95,8 @@ public record QueueMemory(
                     work,
                     cache,
                     new RowFilter(filterBytes, null),
-                    new RowFilter(2 * filterBytes, sessions.openAccount())))
+                    new RowFilter(2 * filterBytes, sessions.openAccount()),
+                    new RefusedAttempts(filterBytes / 4)))
         .toList();
   }
 }

@@ -54,6 +54,7 @@ public final class ShardRuntime {
   public final QueueMetrics metrics;
   public final StateCache stateCache;
   public final RowFilter stateFilter;
+  public final RefusedAttempts refusedAttempts;
   public final MemoryBudget.Account pinnedMemory;
   public final MemoryBudget.Account outboxMemory;
   public final MemoryBudget.Account leaseReserveMemory;
@@ -96,6 +97,7 @@ public final class ShardRuntime {
     QueueMemory memory = dependencies.memory();
     stateCache = memory.stateCache();
     stateFilter = memory.stateFilter();
+    refusedAttempts = memory.refusedAttempts();
     pinnedMemory = openAccount(memory.pinned());
     outboxMemory = openAccount(memory.outbox());
     leaseReserveMemory = openAccount(memory.leaseReserve());
