@@ -155,14 +155,14 @@ final class CheckpointScheduler {
     releaseWal();
   }
 
-  /** A flush that requests wait for, as in a split, does not yield to the log. */
+  /**
+   * Writes that requests wait for, as in a split or an urgent snapshot, do not yield to the log.
+   */
   private void limitStoreWrites() {
     BackgroundRate rate = backPressure.backgroundRate;
+    boolean isUrgent = rate.pollUrgentWrites() || storage.getWriter().isFlushAwaited();
     long writtenBytes =
-        storage
-            .getStore()
-            .limitWriteRate(
-                storage.getWriter().isFlushAwaited() ? Long.MAX_VALUE : rate.getBytesPerS());
+        storage.getStore().limitWriteRate(isUrgent ? Long.MAX_VALUE : rate.getBytesPerS());
     // A store that replaces a damaged one counts from 0.
     rate.recordUsage(Math.max(0, writtenBytes - storeWrittenBytes));
     storeWrittenBytes = writtenBytes;

@@ -271,7 +271,7 @@ final class SnapshotReceiver {
     }
     current.receivedBytes += batch.getSizeBytes();
     if (current.offer.getUrgent()) {
-      host.backPressure.backgroundRate.recordUrgentWork();
+      host.backPressure.backgroundRate.recordUrgentWrite();
     }
     if (chunk.hasCheckpoint()) {
       ShardCheckpoint checkpoint = chunk.getCheckpoint();
@@ -289,7 +289,8 @@ final class SnapshotReceiver {
       long delayNanos =
           chunk.getUpdate()
               ? 0
-              : host.snapshotThrottle.reserveBytes(batch.getSizeBytes(), nowNanos);
+              : host.snapshotThrottle.reserveBytes(
+                  batch.getSizeBytes(), nowNanos, current.offer.getUrgent());
       writer.writeBatch(batch);
       writer.submitTask(
           () -> eventLoop.scheduleNanos(delayNanos, () -> acknowledgeChunk(current, sequence)));

@@ -219,9 +219,6 @@ final class SnapshotSender {
     }
     host.metrics.snapshotBytes.increment(chunk.getSerializedSize());
     throttledChunks.add(chunk);
-    if (!node.isGroupAvailable()) {
-      host.backPressure.backgroundRate.recordUrgentWork();
-    }
     long sequence = readSequence;
     if (chunk.getUpdate()) {
       sendThrottledChunks(sequence);
@@ -231,7 +228,7 @@ final class SnapshotSender {
     delayedChunkCount++;
     eventLoop.scheduleNanos(
         host.snapshotThrottle.reserveBytes(
-            chunk.getSerializedSize(), eventLoop.getMonotonicNanos()),
+            chunk.getSerializedSize(), eventLoop.getMonotonicNanos(), !node.isGroupAvailable()),
         () -> {
           delayedChunkCount--;
           sendThrottledChunks(sequence);

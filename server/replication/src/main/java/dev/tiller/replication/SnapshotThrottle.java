@@ -49,6 +49,7 @@ final class SnapshotThrottle {
   private final long bytesPerSecond;
   private final BackgroundRate backgroundRate;
   private long nextChunkNanos = Long.MIN_VALUE;
+  private long nextUrgentChunkNanos = Long.MIN_VALUE;
 
   SnapshotThrottle(ReplicationSettings.Snapshots settings, BackgroundRate backgroundRate) {
     this.backgroundRate = backgroundRate;
@@ -57,15 +58,21 @@ final class SnapshotThrottle {
     bytesPerSecond = settings.bytesPerSecond();
   }
 
-  /** Accounts for a chunk and returns how many nanoseconds it must wait for earlier ones. */
-  synchronized long reserveBytes(long sizeBytes, long nowNanos) {
-    backgroundRate.recordUsage(sizeBytes);
+  /**
+   * Accounts for a chunk and returns how many nanoseconds it must wait for earlier ones. An urgent
+   * chunk waits only for other urgent ones, and does not yield to the log.
+   */
+  synchronized long reserveBytes(long sizeBytes, long nowNanos, boolean isUrgent) {
+    long rate = isUrgent ? bytesPerSecond : Math.min(bytesPerSecond, backgroundRate.getBytesPerS());
+    long durationNanos = sizeBytes * TimeUnit.SECONDS.toNanos(1) / rate;
     long startNanos = Math.max(nextChunkNanos, nowNanos);
-    nextChunkNanos =
-        startNanos
-            + sizeBytes
-                * TimeUnit.SECONDS.toNanos(1)
-                / Math.min(bytesPerSecond, backgroundRate.getBytesPerS());
+    nextChunkNanos = startNanos + durationNanos;
+    if (isUrgent) {
+      startNanos = Math.max(nextUrgentChunkNanos, nowNanos);
+      nextUrgentChunkNanos = startNanos + durationNanos;
+    } else {
+      backgroundRate.recordUsage(sizeBytes);
+    }
     return startNanos - nowNanos;
   }
 }

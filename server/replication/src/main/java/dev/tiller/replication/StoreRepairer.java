@@ -136,7 +136,7 @@ final class StoreRepairer {
   private long computeDelayNanos(long pageBytes) {
     return lacksSpace && !isFirstVerification
         ? TimeUnit.SECONDS.toNanos(pageBytes) / settings.scrub().bytesPerSecond()
-        : throttle.reserveBytes(pageBytes, eventLoop.getMonotonicNanos());
+        : throttle.reserveBytes(pageBytes, eventLoop.getMonotonicNanos(), /* isUrgent= */ false);
   }
 
   private void deleteReplacedStore() {

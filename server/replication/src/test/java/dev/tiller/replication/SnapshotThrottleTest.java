@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.store.BackgroundRate;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +41,32 @@ class SnapshotThrottleTest {
     cluster.advanceMs(12 * SETTINGS.tickMs());
 
     assertThat(countSentBytes()).isPositive();
+  }
+
+  @Test
+  void onlyUrgentChunksDoNotYieldToTheLog() {
+    BackgroundRate rate = new BackgroundRate(SETTINGS.tickMs());
+    rate.updateRate(500, 40e6, 0);
+    SnapshotThrottle throttle =
+        new SnapshotThrottle(new ReplicationSettings.Snapshots(256, 100_000_000, 2, 8), rate);
+
+    assertThat(
+            Stream.of(false, true, true, false, false)
+                .map(isUrgent -> throttle.reserveBytes(1_000_000, 0, isUrgent) / 1_000_000))
+        .containsExactly(0L, 0L, 10L, 120L, 220L);
+  }
+
+  @Test
+  void urgentSnapshotLiftsTheLimitOfOnlyTheReceiversStore() {
+    cluster.incrementCounters(2);
+    TestBroker receiver = startThrottledTransfer(1);
+    cluster.getBroker(2).crash();
+    cluster.waitUntil(() -> receiver.disk.store().maxWriteBytesPerS < Long.MAX_VALUE);
+
+    cluster.waitUntil(() -> receiver.disk.store().maxWriteBytesPerS == Long.MAX_VALUE);
+
+    assertThat(receiver.getMetric("snapshots.installed")).isZero();
+    assertThat(cluster.getBroker(1).disk.store().maxWriteBytesPerS).isLessThan(Long.MAX_VALUE);
   }
 
   @ParameterizedTest

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitAndMoveTest {
   private static final int CHILD_ID = 2;
@@ -84,6 +85,20 @@ class SplitAndMoveTest {
     assertThat(cluster.await(split)).isEqualTo(SplitResult.APPLIED);
     cluster.awaitCheckpoints();
     assertThat(leader.disk.store().maxWriteBytesPerS).isLessThan(Long.MAX_VALUE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A new part starts only once its first checkpoint is durable, after all earlier ones",
+      withExceptions = AssertionError.class)
+  void newPartStartsWhileAnEarlierCheckpointIsRunning() {
+    startSplit(AT_KEY_10);
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
+    cluster.listBrokers().forEach(broker -> broker.checkpointThread.pause());
+
+    cluster.advanceMs(10L * SETTINGS.tickMs());
+
+    assertThat(cluster.findLeader(CHILD_ID)).isNotNull();
   }
 
   @Test

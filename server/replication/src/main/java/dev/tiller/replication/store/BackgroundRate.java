@@ -24,7 +24,7 @@ public final class BackgroundRate {
 
   private final int tickMs;
   private final AtomicLong tickBytes = new AtomicLong();
-  private final AtomicBoolean hasUrgentWork = new AtomicBoolean();
+  private final AtomicBoolean hasUrgentWrites = new AtomicBoolean();
   private volatile long bytesPerS = MAX_BYTES_PER_S;
 
   public BackgroundRate(int tickMs) {
@@ -41,18 +41,21 @@ public final class BackgroundRate {
     tickBytes.addAndGet(sizeBytes);
   }
 
-  /** Lifts the limit for the next tick, because requests wait for some of the work. */
-  public void recordUrgentWork() {
-    hasUrgentWork.set(true);
+  /** Records that the store has taken rows that requests wait for. */
+  public void recordUrgentWrite() {
+    hasUrgentWrites.set(true);
+  }
+
+  /** Returns whether {@link #recordUrgentWrite} has been called since the previous call. */
+  public boolean pollUrgentWrites() {
+    return hasUrgentWrites.getAndSet(false);
   }
 
   /** Call it once per tick, on one thread. */
   public void updateRate(double logDelayMs, double logBytesPerS, double checkpointPressure) {
     double usedBytesPerS = 1000.0 * tickBytes.getAndSet(0) / tickMs;
     double newBytesPerS = (double) bytesPerS;
-    if (hasUrgentWork.getAndSet(false)) {
-      newBytesPerS = MAX_BYTES_PER_S;
-    } else if (logDelayMs > MAX_LOG_DELAY_MS) {
+    if (logDelayMs > MAX_LOG_DELAY_MS) {
       newBytesPerS = DECREASE_FACTOR * Math.min(newBytesPerS, usedBytesPerS);
     } else if (newBytesPerS < MAX_UNUSED_FACTOR * usedBytesPerS) {
       newBytesPerS *= INCREASE_FACTOR;

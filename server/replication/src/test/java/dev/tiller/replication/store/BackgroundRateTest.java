@@ -45,13 +45,13 @@ class BackgroundRateTest {
   }
 
   @Test
-  void urgentWorkLiftsTheLimitForOneTick() {
-    rate.recordUrgentWork();
+  void urgentWriteIsReportedOnceAndLeavesTheLimitOfOtherWork() {
+    rate.recordUrgentWrite();
     rate.updateRate(500, 100e6, 0);
-    assertThat(rate.getBytesPerS()).isGreaterThan(10_000_000_000L);
 
-    rate.updateRate(500, 100e6, 0);
     assertThat(rate.getBytesPerS()).isEqualTo(25_000_000);
+    assertThat(rate.pollUrgentWrites()).isTrue();
+    assertThat(rate.pollUrgentWrites()).isFalse();
   }
 
   /** Returns the fraction of the disk that the background work got. */
