@@ -10,6 +10,6 @@
 
 **Cost.** Four hung locations at their limits, or 64 with one backup each, block all backups on a broker until they respond or it restarts.
 
-**Remaining.** The loads of a restore are not counted. They run only on a broker that is in no cluster yet.
+**Restores.** The first fix left their loads out. A load now counts as its eight threads until all of them have ended, so four abandoned ones close a location.
 
-**Test.** `CutUploaderTest`.
+**Tests.** `CutUploaderTest`, `BackupLoadTest`.

@@ -32,6 +32,9 @@ public final class RestoreSource {
       return "Cluster %s was already formed from backup %s, and keeps its changes since then."
           .formatted(progress.clusterId(), progress.backupId());
     }
+    if (progress.backupId().isEmpty()) {
+      return "Comparing the backups to find the newest one.";
+    }
     return progress.clusterId().isEmpty()
         ? "Loaded %s of %s from backup %s."
             .formatted(

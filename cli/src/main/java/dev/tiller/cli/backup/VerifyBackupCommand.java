@@ -35,8 +35,7 @@ final class VerifyBackupCommand extends LocationCommand {
 
   @Override
   protected void runCommand(BackupLocation location) throws IOException, InterruptedException {
-    BackupReader backup =
-        BackupSelection.openBackup(location, backupId, System.currentTimeMillis());
+    BackupReader backup = BackupSelection.openBackup(location, backupId);
     BackupCatalog.readCatalog(backup);
     ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
     try {

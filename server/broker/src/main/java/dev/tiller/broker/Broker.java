@@ -15,6 +15,7 @@ import dev.tiller.controller.agent.AgentListener;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.controller.agent.SavedMemberships;
 import dev.tiller.controller.backup.BackupEnvironment;
+import dev.tiller.controller.backup.BackupSelection;
 import dev.tiller.controller.backup.StorageTaskLimit;
 import dev.tiller.controller.service.ControllerService;
 import dev.tiller.protocol.ProtocolVersion;
@@ -124,6 +125,7 @@ public final class Broker {
                 new BackupEnvironment(
                     environment.backupExecutor(),
                     new StorageTaskLimit(),
+                    new BackupSelection(),
                     environment.backupLocations(),
                     host.getCutSource(),
                     host.getReplicaStaging(),

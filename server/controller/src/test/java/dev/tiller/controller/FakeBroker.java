@@ -41,7 +41,7 @@ import java.util.function.IntPredicate;
 final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   /** The simulator tests backups, with real replicas. */
   static final BackupEnvironment NO_BACKUPS =
-      new BackupEnvironment(null, null, null, null, null, null);
+      new BackupEnvironment(null, null, null, null, null, null, null);
 
   private static final int MOVE_DURATION_MS = 1500;
   static final double FOLLOWER_COST = 0.25;

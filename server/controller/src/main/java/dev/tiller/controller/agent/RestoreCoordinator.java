@@ -9,7 +9,6 @@ import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.backup.BackupCatalog;
 import dev.tiller.controller.backup.BackupEnvironment;
 import dev.tiller.controller.backup.BackupFailures;
-import dev.tiller.controller.backup.BackupSelection;
 import dev.tiller.controller.backup.RestoredMetadata;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BootstrapPromise;
@@ -32,6 +31,7 @@ import dev.tiller.shard.Call;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -155,8 +155,8 @@ final class RestoreCoordinator {
                 promises.values().stream().noneMatch(promise -> promise.getClusterId().isEmpty())));
   }
 
+  /** While the newest backup is unknown, it answers with a status that has no backup ID. */
   private void readBackup(String backupId, Consumer<Backup> onRead) {
-    long nowMs = context.getLoop().getWallClockMs();
     BackupEnvironment backups = context.environment().backups();
     context
         .environment()
@@ -164,12 +164,16 @@ final class RestoreCoordinator {
             backups.submitTask(
                 request.getStorage(),
                 location -> {
-                  BackupReader backup = BackupSelection.openBackup(location, backupId, nowMs);
-                  return new Backup(backup.getManifest(), BackupCatalog.readCatalog(backup));
+                  BackupReader backup =
+                      backups.selection().tryOpenBackup(location, backupId).orElse(null);
+                  return backup == null
+                      ? Optional.<Backup>empty()
+                      : Optional.of(
+                          new Backup(backup.getManifest(), BackupCatalog.readCatalog(backup)));
                 }),
             backup -> {
               try {
-                onRead.accept(backup);
+                backup.ifPresentOrElse(onRead, () -> sendStatus(BackupStatus.newBuilder()));
               } catch (RefusalException refusal) {
                 call.fail(refusal.getFailure());
               }

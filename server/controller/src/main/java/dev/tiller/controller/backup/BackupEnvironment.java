@@ -10,6 +10,7 @@ import dev.tiller.shard.replica.ReplicaStaging;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * The parts of a broker that only backups and restores use.
@@ -19,6 +20,7 @@ import java.util.concurrent.Executor;
 public record BackupEnvironment(
     Executor executor,
     StorageTaskLimit taskLimit,
+    BackupSelection selection,
     LocationOpener locations,
     CutSource cuts,
     ReplicaStaging staging,
@@ -52,19 +54,21 @@ public record BackupEnvironment(
 
   /** Like {@link #submitTask(BlockingTask)}, but fails at once beyond {@link #taskLimit}. */
   public <T> CompletableFuture<T> submitLimitedTask(BackupStorage storage, BlockingTask<T> task) {
+    return startLimitedWork(storage, 1, () -> submitTask(task));
+  }
+
+  /**
+   * Starts {@code work}, which uses up to {@code taskCount} threads until its future completes, or
+   * fails at once beyond {@link #taskLimit}.
+   */
+  <T> CompletableFuture<T> startLimitedWork(
+      BackupStorage storage, int taskCount, Supplier<CompletableFuture<T>> work) {
     try {
-      taskLimit.admitTask(storage);
+      taskLimit.admitTasks(storage, taskCount);
     } catch (RefusalException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-    return submitTask(
-        () -> {
-          try {
-            return task.call();
-          } finally {
-            taskLimit.removeTask(storage);
-          }
-        });
+    return work.get().whenComplete((result, failure) -> taskLimit.removeTasks(storage, taskCount));
   }
 
   /** Runs {@code cleanup}, which counts towards {@link #taskLimit} but is never refused. */
@@ -75,7 +79,7 @@ public record BackupEnvironment(
           try {
             cleanup.run();
           } finally {
-            taskLimit.removeTask(storage);
+            taskLimit.removeTasks(storage, 1);
           }
         });
   }

@@ -47,17 +47,8 @@ public final class BackupLoad {
     this.environment = environment;
     this.request = request;
     result =
-        environment
-            .submitTask(() -> environment.locations().openLocation(request.getStorage()))
-            .thenCompose(
-                location ->
-                    environment
-                        .submitTask(
-                            () ->
-                                BackupReader.openBackup(
-                                    location, request.getRestore().getBackupId()))
-                        .thenCompose(this::copyShards)
-                        .whenComplete((catalog, failure) -> location.close()));
+        environment.startLimitedWork(
+            request.getStorage(), BackupEnvironment.CONCURRENT_TASK_COUNT, this::startLoad);
   }
 
   /** Completes once all rows are verified and staged. */
@@ -79,6 +70,18 @@ public final class BackupLoad {
   public synchronized void discardRows() {
     isStopped = true;
     replicas.values().forEach(StagedReplica::discardRows);
+  }
+
+  private CompletableFuture<BackupCatalog> startLoad() {
+    return environment
+        .submitTask(() -> environment.locations().openLocation(request.getStorage()))
+        .thenCompose(
+            location ->
+                environment
+                    .submitTask(
+                        () -> BackupReader.openBackup(location, request.getRestore().getBackupId()))
+                    .thenCompose(this::copyShards)
+                    .whenComplete((catalog, failure) -> location.close()));
   }
 
   private CompletableFuture<BackupCatalog> copyShards(BackupReader backup) {

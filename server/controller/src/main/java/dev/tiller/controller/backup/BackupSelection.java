@@ -1,55 +1,72 @@
 package dev.tiller.controller.backup;
 
-import dev.tiller.backup.BackupIds;
+import com.google.common.collect.Iterables;
 import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.InvalidBackupException;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.protocol.FeatureLevel;
-import dev.tiller.protocol.Limits;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the backup that a restore loads. */
+/**
+ * Opens the backup that a restore loads, and refuses to guess the newest one. Below {@link
+ * FeatureLevel#V5}, an ID may come from a wall clock alone, so the cut numbers of all other backups
+ * must confirm it. Thread-safe.
+ */
 public final class BackupSelection {
   /** Bounds the catalogs that each attempt of a restore reads. */
   private static final int MAX_COMPARED_COUNT = 32;
 
-  private BackupSelection() {}
+  /** The backups from {@code backupId} down to {@code lastComparedId} are not newer than it. */
+  private record Comparison(String location, String backupId, String lastComparedId) {}
 
-  /**
-   * Like {@link BackupReader#openBackup}, but refuses to guess the newest backup. Below {@link
-   * FeatureLevel#V5}, an ID may come from a wall clock alone, so the cut numbers must confirm it.
-   *
-   * @param nowMs the wall clock's time
-   */
-  public static BackupReader openBackup(BackupLocation location, String backupId, long nowMs)
+  private volatile @Nullable Comparison unfinishedComparison;
+
+  /** Repeats {@link #tryOpenBackup} until it has a result. */
+  public static BackupReader openBackup(BackupLocation location, String backupId)
       throws IOException {
-    BackupReader backup = BackupReader.openBackup(location, backupId);
-    if (backupId.isEmpty() && backup.getManifest().getDataFormat() < FeatureLevel.V5) {
-      checkNewest(location, backup, nowMs);
-    }
-    return backup;
+    BackupSelection selection = new BackupSelection();
+    Optional<BackupReader> backup;
+    do {
+      backup = selection.tryOpenBackup(location, backupId);
+    } while (backup.isEmpty());
+    return backup.get();
   }
 
-  private static void checkNewest(BackupLocation location, BackupReader backup, long nowMs)
+  /**
+   * Like {@link BackupReader#openBackup}, but returns nothing while backups remain to be compared.
+   * The next call continues with those.
+   */
+  public Optional<BackupReader> tryOpenBackup(BackupLocation location, String backupId)
+      throws IOException {
+    BackupReader backup = BackupReader.openBackup(location, backupId);
+    boolean isConfirmed =
+        !backupId.isEmpty()
+            || backup.getManifest().getDataFormat() >= FeatureLevel.V5
+            || compareNextBackups(location, backup);
+    return isConfirmed ? Optional.of(backup) : Optional.empty();
+  }
+
+  /** Returns whether all are compared, or throws if one is newer than {@code backup}. */
+  private boolean compareNextBackups(BackupLocation location, BackupReader backup)
       throws IOException {
     String backupId = backup.getManifest().getBackupId();
+    Comparison previous = unfinishedComparison;
+    String lastComparedId =
+        previous != null
+                && previous.location().equals(location.toString())
+                && previous.backupId().equals(backupId)
+            ? previous.lastComparedId()
+            : backupId;
     ClusterRecord cluster = BackupCatalog.readCatalog(backup).cluster();
-    List<String> lowerIds =
+    List<String> remainingIds =
         BackupReader.listBackupIds(location).stream()
-            .filter(otherId -> otherId.compareTo(backupId) < 0)
+            .filter(otherId -> otherId.compareTo(lastComparedId) < 0)
             .toList();
-    if (lowerIds.size() > MAX_COMPARED_COUNT
-        && backupId.compareTo(BackupIds.createId(nowMs + Limits.MAX_REQUEST_AGE_MS, 0)) > 0) {
-      throw new InvalidBackupException(
-          ("backup %s has the highest ID, but is dated in the future, so one with a lower ID may"
-                  + " be newer; choose one with --backup-id")
-              .formatted(backupId));
-    }
-    for (String otherId : lowerIds.subList(0, Math.min(lowerIds.size(), MAX_COMPARED_COUNT))) {
+    for (String otherId : Iterables.limit(remainingIds, MAX_COMPARED_COUNT)) {
       ClusterRecord other = findCluster(location, otherId);
       if (other != null
           && other.getClusterId().equals(cluster.getClusterId())
@@ -60,6 +77,13 @@ public final class BackupSelection {
                 .formatted(backupId, otherId));
       }
     }
+    boolean isFinished = remainingIds.size() <= MAX_COMPARED_COUNT;
+    unfinishedComparison =
+        isFinished
+            ? null
+            : new Comparison(
+                location.toString(), backupId, remainingIds.get(MAX_COMPARED_COUNT - 1));
+    return isFinished;
   }
 
   /** Returns null for a backup that cannot be restored. */

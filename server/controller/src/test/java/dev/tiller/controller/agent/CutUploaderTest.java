@@ -29,7 +29,7 @@ class CutUploaderTest {
       };
   private final BackupEnvironment backups =
       new BackupEnvironment(
-          this::executeTask, new StorageTaskLimit(), locations, new EmptyCut(), null, null);
+          this::executeTask, new StorageTaskLimit(), null, locations, new EmptyCut(), null, null);
   private final CutUploader uploader =
       new CutUploader(
           new AgentEnvironment(loop, null, new SplittableRandom(1), null, null, null, backups));

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which backup is the newest, if the clocks were set back between two. */
 class BackupOrderScenarioTest {
@@ -71,13 +70,10 @@ class BackupOrderScenarioTest {
     setClocksBack(copy);
 
     assertThatThrownBy(() -> copy.awaitResult(copy.getCluster().restoreBackup("")))
-        .hasMessageContaining("is dated in the future");
+        .hasMessageContaining("was made after it");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restore compares only the 33 highest IDs of release 0.4",
-      withExceptions = AssertionError.class)
   void restoreNoticesManyIdsOutOfOrderAfterTheirTimeHasPassed() {
     Pipeline source = createClustersBeforeUpgrade().findFirst().orElseThrow();
     createManyBackupsUnderAFastClock(source);
@@ -91,17 +87,33 @@ class BackupOrderScenarioTest {
         .hasMessageContaining("--backup-id");
   }
 
+  @Test
+  void restoreLoadsTheLastOfManyBackupsOfThePreviousRelease() {
+    Pipeline source = createClustersBeforeUpgrade().findFirst().orElseThrow();
+    createManyBackups(source);
+    String lastId = createBackup(source);
+
+    Pipeline copy = source.startEmptyCopy(3);
+
+    assertThat(copy.awaitResult(copy.getCluster().restoreBackup("")).backupId()).isEqualTo(lastId);
+  }
+
   /** Ends with one more backup, whose ID is the lowest. */
   private static void createManyBackupsUnderAFastClock(Pipeline source) {
-    for (int index = 0; index < 33; index++) {
-      createBackup(source);
-    }
+    createManyBackups(source);
     Map<String, byte[]> files = source.getCluster().getBackups().getFiles();
     Map<String, byte[]> earlierFiles = new TreeMap<>(files);
     files.clear();
     setClocksBack(source);
     createBackup(source);
     files.putAll(earlierFiles);
+  }
+
+  /** They are more than two attempts of a restore compare. */
+  private static void createManyBackups(Pipeline source) {
+    for (int index = 0; index < 70; index++) {
+      createBackup(source);
+    }
   }
 
   private static String createBackup(Pipeline pipeline) {
