@@ -11,6 +11,7 @@ import dev.tiller.client.proxy.spi.TimerSupport;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.gateway.json.Utf8;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.SqsHeaders;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashSet;
@@ -163,10 +164,19 @@ final class ReceiveAction {
         : 0;
   }
 
+  /** As in SQS, only a standard queue's dead letter keeps its time. A sender can set any header. */
+  private String getSentTimestamp(Delivery delivery, Map<String, String> headers) {
+    String timeMs = headers.get(SqsHeaders.SENT_TIMESTAMP);
+    boolean isReset = QueueNames.isFifo(queue) && headers.containsKey(SOURCE_HEADER);
+    return timeMs != null && !isReset && timeMs.matches("[0-9]{1,18}")
+        ? timeMs
+        : Long.toString(delivery.storedAt().toEpochMilli());
+  }
+
   private Map<String, String> selectSystemAttributes(
       Delivery delivery, Map<String, String> headers) {
     Map<String, String> values = new LinkedHashMap<>();
-    values.put("SentTimestamp", Long.toString(delivery.storedAt().toEpochMilli()));
+    values.put("SentTimestamp", getSentTimestamp(delivery, headers));
     values.put(
         "ApproximateReceiveCount",
         Long.toString(delivery.attempt() + countEarlierReceives(headers)));

@@ -11,6 +11,7 @@ import dev.tiller.client.proxy.spi.IdempotentMessage.Attempt;
 import dev.tiller.client.proxy.spi.IdempotentMessage.Namespace;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.SqsHeaders;
 import dev.tiller.protocol.wire.SqsSettings;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -108,9 +109,7 @@ final class SendEntry {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
           "a FIFO queue without ContentBasedDeduplication needs a MessageDeduplicationId");
     }
-    Message delayed =
-        message.withDelay(
-            Duration.ofSeconds(delayS == null || isFifo ? settings.getDelayS() : delayS));
+    Message delayed = delayMessage(delayS == null || isFifo ? settings.getDelayS() : delayS);
     return deduplicationKey == null
         ? new IdempotentMessage(
             delayed,
@@ -130,6 +129,17 @@ final class SendEntry {
             0,
             truncateKey(invocationKey),
             attempt);
+  }
+
+  /** A shard records when a delay ends, so the time of the send is a header if it has room. */
+  private Message delayMessage(int durationS) {
+    if (durationS == 0) {
+      return message;
+    }
+    Map<String, String> headers = new LinkedHashMap<>(message.headers());
+    headers.put(SqsHeaders.SENT_TIMESTAMP, Long.toString(System.currentTimeMillis()));
+    return (findHeaderRefusal(headers) == null ? message.withHeaders(headers) : message)
+        .withDelay(Duration.ofSeconds(durationS));
   }
 
   /** Returns the first 64 bits of a result of {@link #hashInvocation}. */
@@ -187,14 +197,19 @@ final class SendEntry {
 
   /** Otherwise the refusal of this entry would also fail the others of its group. */
   private static void checkHeaderSize(Map<String, String> headers) {
-    if (headers.isEmpty()) {
-      return;
-    }
-    try {
-      Message.of("queue", null, new byte[0]).withHeaders(headers).checkLimits();
-    } catch (TillerException refusal) {
+    TillerException refusal = headers.isEmpty() ? null : findHeaderRefusal(headers);
+    if (refusal != null) {
       throw SqsError.INVALID_PARAMETER_VALUE.createException(
           "the message attributes are too large: %s", refusal.getDetail());
+    }
+  }
+
+  private static @Nullable TillerException findHeaderRefusal(Map<String, String> headers) {
+    try {
+      Message.of("queue", null, new byte[0]).withHeaders(headers).checkLimits();
+      return null;
+    } catch (TillerException refusal) {
+      return refusal;
     }
   }
 

@@ -1,17 +1,22 @@
 package dev.tiller.sqs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.SENT_TIMESTAMP;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.SEQUENCE_NUMBER;
 
+import dev.tiller.protocol.Limits;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;
+import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
 
 /** The requests of other SDKs, and the system attributes as SQS's API model defines them. */
 class CompatibilityTest {
@@ -54,16 +59,47 @@ class CompatibilityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A message stores only the time at which it joined its key",
-      withExceptions = AssertionError.class)
   void sentTimestampPrecedesTheDelay() {
     TestQueue queue = TestQueue.createStandard(sqs);
     long startTimeMs = System.currentTimeMillis();
     queue.sendMessage("a", request -> request.delaySeconds(3));
+    long endTimeMs = System.currentTimeMillis();
 
-    assertThat(Long.parseLong(queue.awaitMessage().attributes().get(SENT_TIMESTAMP)))
-        .isLessThan(startTimeMs + 3000);
+    assertThat(getSentTimeMs(queue.awaitMessage())).isBetween(startTimeMs, endTimeMs);
+  }
+
+  @Test
+  void delayedMessageMayHaveAttributesOfTheMaximumSize() {
+    TestQueue queue = TestQueue.createStandard(sqs);
+    MessageAttributeValue value =
+        MessageAttributeValue.builder()
+            .dataType("String")
+            .stringValue("x".repeat(Limits.MAX_HEADER_BYTES - 1))
+            .build();
+
+    queue.sendMessage(
+        "a", request -> request.delaySeconds(1).messageAttributes(Map.of("n", value)));
+
+    assertThat(queue.awaitMessage().body()).isEqualTo("a");
+  }
+
+  @Test
+  void standardDeadLetterKeepsItsSentTimestampUntilItIsMoved() {
+    TestQueue deadLetters = TestQueue.createStandard(sqs);
+    TestQueue queue =
+        TestQueue.createStandard(sqs, "RedrivePolicy", deadLetters.formatRedrivePolicy(1));
+    queue.sendMessage("a");
+    Message original = queue.awaitMessage();
+    queue.changeVisibility(original.receiptHandle(), 0);
+    Message deadLetter = deadLetters.awaitMessage();
+    deadLetters.changeVisibility(deadLetter.receiptHandle(), 0);
+    await().atMost(Duration.ofMinutes(1)).until(() -> deadLetters.getCounts().get(0) == 1);
+    long moveTimeMs = System.currentTimeMillis();
+
+    sqs.startMessageMoveTask(start -> start.sourceArn(deadLetters.getArn()));
+
+    assertThat(getSentTimeMs(deadLetter)).isEqualTo(getSentTimeMs(original));
+    assertThat(getSentTimeMs(queue.awaitMessage())).isGreaterThanOrEqualTo(moveTimeMs);
   }
 
   @Test
@@ -93,6 +129,10 @@ class CompatibilityTest {
 
   private static String formatSend(TestQueue queue) {
     return "{'QueueUrl': '%s', 'MessageBody': 'a'}".formatted(queue.url());
+  }
+
+  private static long getSentTimeMs(Message message) {
+    return Long.parseLong(message.attributes().get(SENT_TIMESTAMP));
   }
 
   private static BigInteger getSequenceNumber(Message message) {

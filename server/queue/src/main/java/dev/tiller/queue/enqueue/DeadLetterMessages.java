@@ -1,6 +1,7 @@
 package dev.tiller.queue.enqueue;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.SqsHeaders;
 import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -18,6 +19,10 @@ public final class DeadLetterMessages {
   private static final Set<String> HEADER_NAMES =
       Set.of(SOURCE_HEADER, ATTEMPTS_HEADER, ERROR_HEADER);
 
+  /** For SQS, a redriven message counts as sent at that time. */
+  private static final Set<String> REDRIVE_REMOVED_NAMES =
+      Set.of(SOURCE_HEADER, ATTEMPTS_HEADER, ERROR_HEADER, SqsHeaders.SENT_TIMESTAMP);
+
   /** Bounds a message that changes of settings send through ever more queues. */
   private static final int MAX_EARLIER_SOURCES = 16;
 
@@ -30,6 +35,7 @@ public final class DeadLetterMessages {
    */
   public static OutgoingMessage createForFailure(
       OutgoingMessage message,
+      long storedAtMs,
       List<String> earlierSources,
       QueueDescriptor source,
       int attemptCount,
@@ -43,6 +49,11 @@ public final class DeadLetterMessages {
                 createHeader(SOURCE_HEADER, source.getName()),
                 createHeader(ATTEMPTS_HEADER, Integer.toString(attemptCount)),
                 createErrorHeader(error)));
+    if (source.getSettings().hasSqs()
+        && message.getHeadersList().stream()
+            .noneMatch(header -> header.getName().equals(SqsHeaders.SENT_TIMESTAMP))) {
+      copy.addHeaders(createHeader(SqsHeaders.SENT_TIMESTAMP, Long.toString(storedAtMs)));
+    }
     copy.getOriginBuilder()
         .setSourceQueue(source.getName())
         .addAllEarlierSourceQueues(
@@ -73,12 +84,12 @@ public final class DeadLetterMessages {
     if (sources.isEmpty()
         || target == null
         || !target.getName().equals(attributes.getSourceQueue())) {
-      return redirectMessage(message, queueId, HEADER_NAMES, List.of());
+      return redirectMessage(message, queueId, REDRIVE_REMOVED_NAMES, List.of());
     }
     String source = sources.get(sources.size() - 1);
     OutgoingMessage.Builder copy =
         redirectMessage(
-            message, queueId, HEADER_NAMES, List.of(createHeader(SOURCE_HEADER, source)));
+            message, queueId, REDRIVE_REMOVED_NAMES, List.of(createHeader(SOURCE_HEADER, source)));
     copy.getOriginBuilder()
         .setSourceQueue(source)
         .addAllEarlierSourceQueues(sources.subList(0, sources.size() - 1));

@@ -210,6 +210,7 @@ public final class StaleMessages {
     StoredMessage message = head.messages.get(index);
     return DeadLetterMessages.createForFailure(
         message.toOutgoingMessage(head.entry),
+        message.storedAtMs(),
         DeadLetterMessages.listSourceNames(message.attributes()),
         queue,
         index == 0 ? head.entry.getFailedAttempts() : 0,

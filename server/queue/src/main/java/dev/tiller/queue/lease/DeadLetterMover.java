@@ -201,6 +201,7 @@ public final class DeadLetterMover implements ShardComponent {
     OutgoingMessage copy =
         DeadLetterMessages.createForFailure(
             original,
+            messages.get(0).storedAtMs(),
             DeadLetterMessages.listSourceNames(messages.get(0).attributes()),
             source,
             entry.getFailedAttempts(),
