@@ -15,7 +15,8 @@ The checkpoint never ended. A single broker then refused all sends, and one in a
 
 **Cost.** One idle thread. After a step, a checkpoint pauses for up to a second, and about 200 MB are then written without a limit.
 
-**What remains.** RocksDB's source has one more such wait: after a write has failed for lack of space, it checks the free space every 5 s of the wall clock.
-A step back during that wait should delay the recovery by its size, or until a restart. We have not reproduced it.
+**The same on a full disk.** After a write has failed for lack of space, RocksDB checks the free space every 5 s of the wall clock. After a step, the store took no write although space was free again.
+Only closing the database ends that wait. So if the clock has stepped back since the last successful write, the store reopens once a memtable fits. That restarts snapshot transfers and fails a running backup.
+If the volume fills again during the reopening, the broker exits.
 
 **Test.** `ClockStepTest`.

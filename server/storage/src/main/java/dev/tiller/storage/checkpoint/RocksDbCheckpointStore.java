@@ -43,7 +43,8 @@ import org.slf4j.LoggerFactory;
  * never spans memtables and memtables become durable in order, so a crash leaves a prefix.
  *
  * <p>After a compaction has read a damaged block, RocksDB takes no write until it is reopened. The
- * next write or flush then reopens it and repeats the unflushed batches.
+ * next write or flush then reopens it and repeats the unflushed batches. The same happens if the
+ * wall clock steps back on a full disk: RocksDB waits for a time of that clock before it resumes.
  */
 public final class RocksDbCheckpointStore implements CheckpointStore {
   @FunctionalInterface
@@ -92,6 +93,9 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   /** Kept after an ingestion or a failed write, which has already changed the sample in memory. */
   private CheckpointBatch unwrittenSampleUpdates = new CheckpointBatch();
+
+  /** The backward steps of the wall clock before the last write, flush or reopening succeeded. */
+  private long handledClockStepCount;
 
   private boolean closed;
 
@@ -282,16 +286,27 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   }
 
   private void runWithReopening(Runnable update) {
+    long clockStepCount = options.getClockStepCount();
     try {
       update.run();
     } catch (CorruptionException damage) {
       LOG.error("A compaction found damage; reopening the store without compactions", damage);
-      reopenDatabase();
+      reopenDatabase(/* disablesCompactions= */ true);
+      update.run();
+    } catch (OutOfSpaceException failure) {
+      if (clockStepCount == handledClockStepCount
+          || getFreeDiskBytes() < options.getOptions().writeBufferSize()) {
+        throw failure;
+      }
+      LOG.warn("The wall clock stepped back while the volume was full; reopening the store");
+      handledClockStepCount = clockStepCount;
+      reopenDatabase(isDamaged());
       update.run();
     }
+    handledClockStepCount = clockStepCount;
   }
 
-  private void reopenDatabase() {
+  private void reopenDatabase(boolean disablesCompactions) {
     // A manual compaction holds the read lock, and all reads queue behind a waiting writer.
     runUpdate("cancellation", () -> database.cancelAllBackgroundWork(/* wait= */ false));
     lifecycleLock.writeLock().lock();
@@ -299,7 +314,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       requireOpen();
       closeDatabase();
       long memtableBytes = options.getOptions().writeBufferSize();
-      options.getOptions().setDisableAutoCompactions(true);
+      options.getOptions().setDisableAutoCompactions(disablesCompactions);
       // After a full disk, RocksDB resumes once the write buffer size of this call is free.
       database = RocksDB.open(options.getOptions(), directory.toString());
       // A flush of only some of the repeated batches could undo later ones that were durable.

@@ -142,6 +142,10 @@ final class RocksDbOptions implements AutoCloseable {
     return rateLimiter.getGrantedBytes();
   }
 
+  long getClockStepCount() {
+    return rateLimiter.getClockStepCount();
+  }
+
   /** Returns a sum that grows with each write, sync or read of a flush or compaction. */
   long getWriteProgress() {
     return rateLimiter.getGrantedBytes()

@@ -44,6 +44,7 @@ final class WriteRateLimiter implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(THREAD_FACTORY);
   private long bytesPerS;
   private int runningWakeUpCount;
+  private long clockStepCount;
 
   /** A lower bound of the wall clock minus the monotonic clock, at the previous check. */
   private long clockOffsetMs = Long.MIN_VALUE;
@@ -72,6 +73,11 @@ final class WriteRateLimiter implements AutoCloseable {
     return limiter.getTotalBytesThrough();
   }
 
+  /** Returns the number of backward steps of the wall clock that have been detected. */
+  synchronized long getClockStepCount() {
+    return clockStepCount;
+  }
+
   private void applyRate() {
     if (!scheduler.isShutdown()) {
       limiter.setBytesPerSecond(runningWakeUpCount > 0 ? WAKE_UP_BYTES_PER_S : bytesPerS);
@@ -83,6 +89,7 @@ final class WriteRateLimiter implements AutoCloseable {
     long wallClockMs = System.currentTimeMillis();
     boolean hasSteppedBack = wallClockMs - startMs + MIN_STEP_MS < clockOffsetMs;
     clockOffsetMs = wallClockMs - NANOSECONDS.toMillis(System.nanoTime());
+    clockStepCount += hasSteppedBack ? 1 : 0;
     // A request that arrives before a refill is due waits too, and needs a successor.
     if ((hasSteppedBack || runningWakeUpCount > 0) && !scheduler.isShutdown()) {
       runningWakeUpCount++;
