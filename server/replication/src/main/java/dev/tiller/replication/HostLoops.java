@@ -35,9 +35,17 @@ interface HostLoops {
   /** Continues what {@link BackPressure#shouldPauseReplication} has paused. */
   void resumeReplication();
 
-  /** Starts the replica of a split's child, whose first checkpoint has become durable. */
+  /**
+   * Starts the replica of a split's child, whose first checkpoint has become durable.
+   *
+   * @param hasLiveBatch the parent's {@link ReplicaRows#hasLiveBatch} at the split
+   */
   void startChild(
-      int childId, ShardCheckpoint checkpoint, InitialVerification inherited, Runnable onStarted);
+      int childId,
+      ShardCheckpoint checkpoint,
+      InitialVerification inherited,
+      boolean hasLiveBatch,
+      Runnable onStarted);
 
   /** Tells a child that this broker will never apply the split that created it. */
   void skipSplit(int childId, int leaderId, InitialVerification inherited, KeyRange parentRange);

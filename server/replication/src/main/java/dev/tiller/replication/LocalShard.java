@@ -118,14 +118,14 @@ final class LocalShard implements SnapshotReceiver.Target {
     host.storage.getWriter().writeBatch(batch);
     Runnable startReplica =
         () -> {
-          onCreated(checkpoint, InitialVerification.UNVERIFIED);
+          onCreated(checkpoint, InitialVerification.UNVERIFIED, /* hasLiveBatch= */ false);
           onStarted.run();
         };
     host.storage.getWriter().flushStore(() -> loop.eventLoop.execute(startReplica));
   }
 
   /** Starts the shard's first replica with rows, whose checkpoint has become durable. */
-  void onCreated(ShardCheckpoint checkpoint, InitialVerification initial) {
+  void onCreated(ShardCheckpoint checkpoint, InitialVerification initial, boolean hasLiveBatch) {
     if (replica != null && replica.rows.isPresent()) {
       throw new IllegalStateException("shard ID " + shardId + " was used for two shards");
     }
@@ -135,6 +135,7 @@ final class LocalShard implements SnapshotReceiver.Target {
       log.setMarkedEmpty(true);
     }
     Replica created = startFirstReplica(checkpoint, initial);
+    created.rows.inheritLiveBatch(hasLiveBatch);
     if (deferredMessage != null) {
       created.onRaftMessage(deferredMessage);
       deferredMessage.releasePayloads();

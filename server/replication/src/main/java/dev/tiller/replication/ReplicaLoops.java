@@ -90,12 +90,16 @@ final class ReplicaLoops implements HostLoops {
 
   @Override
   public void startChild(
-      int childId, ShardCheckpoint checkpoint, InitialVerification inherited, Runnable onStarted) {
+      int childId,
+      ShardCheckpoint checkpoint,
+      InitialVerification inherited,
+      boolean hasLiveBatch,
+      Runnable onStarted) {
     executeOnShardLoop(
         childId,
         checkpoint.getLeaderId(),
         loop -> {
-          loop.shards.getOrAddShard(childId).onCreated(checkpoint, inherited);
+          loop.shards.getOrAddShard(childId).onCreated(checkpoint, inherited, hasLiveBatch);
           onStarted.run();
         });
   }

@@ -98,6 +98,11 @@ final class ReplicaRows {
     hasLiveBatch |= entry.hasPayload() && firstLiveTerm != 0 && entry.term() >= firstLiveTerm;
   }
 
+  /** The first rows of a split's child are as recent as its parent's. */
+  void inheritLiveBatch(boolean parentHasLiveBatch) {
+    hasLiveBatch |= parentHasLiveBatch;
+  }
+
   /** See {@link RowStore#hasLiveHistory}. */
   boolean hasLiveBatch() {
     return hasLiveBatch;
@@ -256,7 +261,8 @@ final class ReplicaRows {
     if (inherited.verification() == Verification.EMPTY) {
       batch.put(MetadataKind.EMPTY_REPLICA.createKey(childId), ByteString.EMPTY);
     }
-    return () -> host.loops.startChild(childId, child, inherited, onStarted);
+    boolean isLive = hasLiveBatch;
+    return () -> host.loops.startChild(childId, child, inherited, isLive, onStarted);
   }
 
   /** Call it after the split has shortened {@link #range}. */

@@ -5,6 +5,7 @@ import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.ReceiveOptions;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,23 @@ class FencingTokenScenarioTest {
 
     source.transferLeadership(source.findShard(INPUT).shardId(), follower);
 
+    verifyTokenRisesAcrossRestore(source);
+  }
+
+  @ScenarioTest
+  void tokenRisesAcrossARestoreAfterASplitUnderFastClocks(Pipeline source) {
+    source.saveMessages(KEY, "a");
+    source.awaitResult(source.getCluster().createBackup());
+    source
+        .listBrokers()
+        .forEach(broker -> broker.getProcess().shiftClocks(CLOCK_ERROR_MS, CLOCK_ERROR_MS));
+    int queueId = source.awaitResult(source.getAdmin().getQueue(INPUT)).id();
+    long splitKey = RouteKeys.ofHash(queueId, 1);
+
+    source.awaitResult(source.getAdmin().splitShard(source.findShard(INPUT).shardId(), splitKey));
+    source.runForMs(3000);
+
+    assertThat(source.awaitResult(source.getAdmin().getQueue(INPUT)).shardCount()).isEqualTo(2);
     verifyTokenRisesAcrossRestore(source);
   }
 
