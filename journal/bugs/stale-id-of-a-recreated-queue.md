@@ -7,8 +7,7 @@
 | The controller | Sends to that queue and to others of its shard timed out, and a worker did not commit. | After `QUEUE_NOT_FOUND`, only the controller's answer was accepted. | The client first asks a broker's cache, and tries a later ID at once. It still needs the controller to report a queue as missing. |
 | The queue's former shard | Every send failed, from Java and from HTTP. | Only that shard's refusal dropped the ID. | A gateway uses only a lookup of the last 20 ms. A Java client drops the ID when a send times out. |
 
-**Remaining.** In the second case, a Java client's sends fail until the first has timed out: a send that a shard may have received cannot move to another session.
-In the first, a send to a queue that was deleted and not created again still holds back its session until it times out, since no answer is true without the controller. `ProducerTest` has a test that is expected to fail for each.
+[A later change](stale-id-stalls-java-sends.md) removed the waits for a timeout that remained in both cases.
 
 **Cost.** One more lookup after a `QUEUE_NOT_FOUND` or a timeout, and up to 50 lookups per second and queue for a gateway's idempotent sends.
 

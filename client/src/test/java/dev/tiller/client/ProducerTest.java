@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProducerTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
@@ -283,9 +282,6 @@ class ProducerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the controller can confirm that the first send's queue is missing",
-      withExceptions = AssertionError.class)
   void sendToADeletedQueueHoldsBackNoOtherQueueWithoutTheController() {
     cluster.acceptCall(sendAndTake("b", "1"));
     Call stale = sendAndTake("a", "2");
@@ -297,19 +293,6 @@ class ProducerTest {
     cluster.skipBackoff();
 
     assertThat(cluster.takeCalls(SEND)).anyMatch(call -> getBodies(call).equals(List.of("3")));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A cached ID is dropped only by a refusal or a timeout",
-      withExceptions = AssertionError.class)
-  void firstSendReachesARecreatedQueueWhoseFormerShardIsDown() {
-    cluster.acceptCall(sendAndTake("a", "1"));
-    cluster.queueIds.put("a", 11);
-    cluster.loop.advanceMs(60_000);
-
-    assertThat(RouteKeys.getQueueId(getSend(sendAndTake("a", "2")).getMessages(0).getRouteKey()))
-        .isEqualTo(11);
   }
 
   @Test

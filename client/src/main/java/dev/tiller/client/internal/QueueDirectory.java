@@ -35,6 +35,12 @@ public final class QueueDirectory {
   /** See {@link #resolveRecentName}. */
   public static final long MAX_RECENT_AGE_MS = 20;
 
+  /** Exceeds a usual failover, which therefore causes no lookups. */
+  private static final long MIN_STALL_MS = 2000;
+
+  /** {@link #checkForLaterId} starts no lookup while this many are unfinished. */
+  private static final int MAX_STALL_LOOKUPS = 256;
+
   private final EventLoop loop;
   private final ShardRouter router;
   private final long timeoutMs;
@@ -139,6 +145,25 @@ public final class QueueDirectory {
     return cachedId != RouteKeys.MISSING_QUEUE_ID
         && queueId != RouteKeys.MISSING_QUEUE_ID
         && RouteKeys.toQueueNumber(cachedId) > RouteKeys.toQueueNumber(queueId);
+  }
+
+  /**
+   * Does {@link #hasLaterId} for a send of {@code sendTimeMs} whose shard is unavailable. Once the
+   * send has stalled, this refreshes an ID that predates it, which a later call then sees.
+   */
+  public boolean checkForLaterId(String name, int queueId, long sendTimeMs) {
+    if (hasLaterId(name, queueId)) {
+      return true;
+    }
+    Lookup lookup = resolvedLookups.get(name);
+    if (cacheEnabled
+        && loop.getMonotonicMs() - sendTimeMs >= MIN_STALL_MS
+        && (lookup == null || lookup.startTimeMs <= sendTimeMs)
+        && !pendingLookups.containsKey(name)
+        && unfinishedLookups.size() < MAX_STALL_LOOKUPS) {
+      refreshName(name);
+    }
+    return false;
   }
 
   /** Drops a cached ID after a send has timed out, since only its former shard may be down. */

@@ -16,8 +16,11 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
@@ -189,6 +192,20 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   /** Resumes the routing of {@code group} in a later task. */
   final void scheduleRouting(String group) {
     context.getLoop().execute(() -> routeSends(group));
+  }
+
+  /** Routes {@code sends}, which have left their sessions, before the others of their groups. */
+  final void routeSendsAgain(List<PendingSend> sends) {
+    Set<String> groups = new LinkedHashSet<>();
+    for (int index = sends.size() - 1; index >= 0; index--) {
+      PendingSend send = sends.get(index);
+      send.session = null;
+      send.lookup = context.getQueues().resolveName(send.staged.queue());
+      String group = getRoutingGroup(send);
+      unroutedSends.computeIfAbsent(group, unused -> new ArrayDeque<>(2)).addFirst(send);
+      groups.add(group);
+    }
+    groups.forEach(this::scheduleRouting);
   }
 
   private void routeSends(String group) {

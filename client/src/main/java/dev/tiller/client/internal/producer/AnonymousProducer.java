@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,7 @@ public final class AnonymousProducer extends AbstractProducer {
   /** Creates a producer without sessions. */
   public AnonymousProducer(ClientContext context, SendBuffer buffer) {
     super(context, buffer, false);
-    rangeSessions = new RangeSessions(context, tracker);
+    rangeSessions = new RangeSessions(context, tracker, this::onQueuesRecreated);
     topicOrder = new TopicOrder(this::streamUnresolvedSends, this::scheduleRouting);
   }
 
@@ -67,6 +68,10 @@ public final class AnonymousProducer extends AbstractProducer {
         : send.staged.queue();
   }
 
+  private void onQueuesRecreated(Set<String> names) {
+    routeSendsAgain(rangeSessions.takeSendsToRecreatedQueues(names));
+  }
+
   /**
    * Returns false while the queue has unresolved sends with another ID, which a send through
    * another session could overtake.
@@ -76,11 +81,13 @@ public final class AnonymousProducer extends AbstractProducer {
     if (routedId != null && routedId == queueId) {
       return true;
     }
-    if (routedId != null && streamUnresolvedNames().anyMatch(name::equals)) {
+    if (routedId != null
+        && streamRangeSends()
+            .anyMatch(send -> send.staged.queue().equals(name) && send.mayReachQueue(queueId))) {
       return false;
     }
     if (routedQueueIds.size() >= trimSize) {
-      List<String> names = streamUnresolvedNames().toList();
+      List<String> names = streamRangeSends().map(send -> send.staged.queue()).toList();
       routedQueueIds.keySet().retainAll(new HashSet<>(names));
       trimSize = MIN_TRIM_SIZE + 2 * names.size();
     }
@@ -88,11 +95,8 @@ public final class AnonymousProducer extends AbstractProducer {
     return true;
   }
 
-  private Stream<String> streamUnresolvedNames() {
-    return rangeSessions
-        .streamSessions()
-        .flatMap(SendSession::streamSends)
-        .map(send -> send.staged.queue());
+  private Stream<PendingSend> streamRangeSends() {
+    return rangeSessions.streamSessions().flatMap(SendSession::streamSends);
   }
 
   /** The session's shard forwards the sends to the key's other destinations, in their order. */

@@ -14,6 +14,7 @@ import dev.tiller.client.internal.lowlevel.DestinationAdmission;
 import dev.tiller.client.proxy.spi.MessageRefusalException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RequestDate;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.IdempotentSends;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.routing.ResponseHandler;
@@ -47,6 +48,9 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
   private List<MessageView> messages;
   private List<IdempotentResult> results = List.of();
   private @Nullable RetryingRequest request;
+  private long startTimeMs;
+  private boolean unanswered;
+  private boolean nameRefreshed;
   private boolean nameVerified;
   private boolean ended;
 
@@ -69,6 +73,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
 
   void startSend() {
     operation.setQueue(queue);
+    startTimeMs = context.getMonotonicMs();
     context.getQueues().resolveDestination(queue).whenFinished(this::onQueueResolved);
   }
 
@@ -93,6 +98,25 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
         operation, getRouteKey(), routed, () -> operation.runUnlessFinished(this::startAttempts));
   }
 
+  /** Another ID from a broker's cache is worth one attempt, which needs no controller. */
+  private void onQueueRefreshed(QueueDirectory.Lookup lookup) {
+    if (lookup.getFailure() == null && lookup.getQueueId() == getQueueId()) {
+      resolveQueueAgain();
+    } else {
+      onQueueResolved(lookup);
+    }
+  }
+
+  private void resolveQueueAgain() {
+    if (nameRefreshed) {
+      nameVerified = true;
+      context.getQueues().verifyName(queue).whenFinished(this::onQueueResolved);
+    } else {
+      nameRefreshed = true;
+      context.getQueues().refreshName(queue).whenFinished(this::onQueueRefreshed);
+    }
+  }
+
   /** Refuses an SQS send that an earlier queue of the name may have stored. */
   private @Nullable Failure checkSqsDate(QueueDescriptor descriptor) {
     if (descriptor.getMinSendDateMs() == 0) {
@@ -110,6 +134,10 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
 
   private long getRouteKey() {
     return messages.get(0).routeKey();
+  }
+
+  private int getQueueId() {
+    return RouteKeys.getQueueId(getRouteKey());
   }
 
   private void startAttempts() {
@@ -142,7 +170,20 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
   @Override
   public void onFailure(Response response) {
     results = List.of();
-    requireNonNull(request).onResponse(response);
+    FailureCode code = response.getFailure().getCode();
+    unanswered |= code == FailureCode.OUTCOME_UNKNOWN;
+    // The former shard of a queue that was created again may be down, and unable to refuse its ID.
+    boolean isQueueDeleted =
+        !unanswered
+            && Failures.isRetriable(code)
+            && code != FailureCode.OVERLOADED
+            && context.getQueues().checkForLaterId(queue, getQueueId(), startTimeMs);
+    requireNonNull(request)
+        .onResponse(
+            isQueueDeleted
+                ? Failures.createResponse(FailureCode.QUEUE_NOT_FOUND, "the queue was deleted")
+                    .build()
+                : response);
   }
 
   @Override
@@ -174,8 +215,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
       context.getQueues().invalidateName(queue);
       // After an unanswered attempt, a later queue of the same name could get a second copy.
       if (!nameVerified && !earlierOutcomeUnknown) {
-        nameVerified = true;
-        context.getQueues().verifyName(queue).whenFinished(this::onQueueResolved);
+        resolveQueueAgain();
         return;
       }
     }

@@ -5,6 +5,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.transport.IntrusiveList;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,9 @@ final class PendingSend extends IntrusiveList.Node<PendingSend> {
   /** The send has a sequence in a batch, so it may be or become stored. */
   boolean batched;
 
+  /** An attempt got no response, so it will never get another queue ID. */
+  boolean unanswered;
+
   /**
    * Its batch was refused, perhaps for another queue's message. It now shares only with its own.
    */
@@ -93,6 +97,16 @@ final class PendingSend extends IntrusiveList.Node<PendingSend> {
       isolated = true;
       queueVerified = true;
     }
+  }
+
+  /**
+   * Returns whether it may still reach the queue of a later send that has its destination's name
+   * and {@code queueId}. An earlier topic of that name may lead to the same queues.
+   */
+  boolean mayReachQueue(int queueId) {
+    return !unanswered
+        || Topics.isTopic(staged.queue())
+        || RouteKeys.toQueueNumber(getQueueId()) >= RouteKeys.toQueueNumber(queueId);
   }
 
   /** Returns whether the send must wait for earlier ones of its key that take other sessions. */

@@ -5,8 +5,11 @@ import dev.tiller.protocol.routing.ShardLocation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -47,12 +50,15 @@ final class RangeSessions {
 
   private final ClientContext context;
   private final SendTracker tracker;
+  private final Consumer<Set<String>> onRecreated;
   private final Map<Integer, Assignment> assignmentsByShardId = new HashMap<>(4);
 
   /** Includes the replaced ones that had work at the last takeover. */
   private final List<Assignment> assignments = new ArrayList<>(2);
 
-  RangeSessions(ClientContext context, SendTracker tracker) {
+  /** {@code onRecreated} receives the names of stalled sends' queues that have later IDs. */
+  RangeSessions(ClientContext context, SendTracker tracker, Consumer<Set<String>> onRecreated) {
+    this.onRecreated = onRecreated;
     this.context = context;
     this.tracker = tracker;
   }
@@ -62,6 +68,7 @@ final class RangeSessions {
     Assignment assignment = assignmentsByShardId.get(shard.getShardId());
     if (assignment == null || routeKey >= assignment.ownedEndKey) {
       assignment = new Assignment(new SendSession(context, tracker, shard.getStartKey()), shard);
+      assignment.session.setRecreationDetector(new RecreationDetector(context, onRecreated));
       takeOverRange(assignment);
       removeReplacedAssignments();
       assignments.add(assignment);
@@ -72,6 +79,26 @@ final class RangeSessions {
 
   Stream<SendSession> streamSessions() {
     return assignments.stream().map(assignment -> assignment.session);
+  }
+
+  /**
+   * Removes and returns the waiting sends to {@code names}, in their order. It leaves those of a
+   * queue that has another send which they could overtake.
+   */
+  List<PendingSend> takeSendsToRecreatedQueues(Set<String> names) {
+    Set<String> movableNames = new HashSet<>(names);
+    streamSessions()
+        .flatMap(SendSession::streamRetainedSends)
+        .filter(send -> names.contains(send.staged.queue()))
+        .filter(send -> send.mayReachQueue(context.getQueues().findCachedId(send.staged.queue())))
+        .forEach(send -> movableNames.remove(send.staged.queue()));
+    List<PendingSend> sends = new ArrayList<>();
+    for (Assignment assignment : assignments) {
+      sends.addAll(
+          assignment.session.takeWaitingSends(send -> movableNames.contains(send.staged.queue())));
+    }
+    sends.sort(Comparator.comparingLong(send -> send.routingOrdinal));
+    return sends;
   }
 
   /**

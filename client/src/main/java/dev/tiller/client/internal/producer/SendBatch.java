@@ -8,6 +8,8 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.SessionOpened;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends with consecutive sequences that share one request. Owned by the loop. */
@@ -65,6 +67,10 @@ final class SendBatch {
 
   boolean hasSingleQueue() {
     return sends.stream().allMatch(send -> hasSameQueue(sends.get(0), send));
+  }
+
+  Set<String> collectQueueNames() {
+    return sends.stream().map(send -> send.staged.queue()).collect(Collectors.toSet());
   }
 
   /** Returns the runs of one queue as batches that keep their sequences and their last result. */

@@ -4,74 +4,87 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.QueueDirectory;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives sends the current IDs of their queues. They stay in their session, whose shard forwards
- * them, so they keep their order.
+ * them, so they keep their order. Owned by the loop.
  */
 final class SendRerouter {
-  private SendRerouter() {}
+  private final ClientContext context;
+  private final SendBatch refusedBatch;
+  private final Set<String> names;
+  private final List<PendingSend> sends;
+  private final Consumer<@Nullable TillerException> onFinished;
+  private boolean ended;
 
   /**
-   * Updates the {@code sessionSends} that share a queue with {@code refusedBatch}. Then {@code
-   * onFinished} receives null, or the failure of a lookup.
+   * Prepares to update the {@code sessionSends} that share a queue with {@code refusedBatch}. Then
+   * {@code onFinished} receives null, or the failure of a lookup.
    */
-  static void rerouteSends(
+  SendRerouter(
       ClientContext context,
       SendBatch refusedBatch,
       Stream<PendingSend> sessionSends,
       Consumer<@Nullable TillerException> onFinished) {
-    Set<String> names =
-        refusedBatch.sends.stream().map(send -> send.staged.queue()).collect(Collectors.toSet());
+    this.context = context;
+    this.refusedBatch = refusedBatch;
+    this.onFinished = onFinished;
+    names = refusedBatch.collectQueueNames();
     // The lookups say nothing about the queue of a send that is made after they have started.
-    List<PendingSend> sends =
-        sessionSends.filter(send -> names.contains(send.staged.queue())).toList();
-    QueueDirectory queues = context.getQueues();
-    queues.updateNames(
-        names,
-        () -> {
-          if (refusedBatch.sends.stream()
-              .noneMatch(send -> queues.hasLaterId(send.staged.queue(), send.getQueueId()))) {
-            verifyQueues(context, names, sends, onFinished);
-            return;
-          }
-          for (PendingSend send : sends) {
-            if (queues.hasLaterId(send.staged.queue(), send.getQueueId())) {
-              send.setQueueId(queues.findCachedId(send.staged.queue()), context.getRandom());
-            }
-          }
-          onFinished.accept(null);
-        });
+    sends = sessionSends.filter(send -> names.contains(send.staged.queue())).toList();
   }
 
-  private static void verifyQueues(
-      ClientContext context,
-      Set<String> names,
-      List<PendingSend> sends,
-      Consumer<@Nullable TillerException> onFinished) {
-    context
-        .getQueues()
-        .verifyNames(
-            names,
-            lookups -> {
-              TillerException failure = QueueDirectory.findVerificationFailure(lookups.values());
-              if (failure == null) {
-                for (PendingSend send : sends) {
-                  int queueId =
-                      Objects.requireNonNull(lookups.get(send.staged.queue())).getQueueId();
-                  send.queueVerified = true;
-                  if (queueId != send.getQueueId()) {
-                    send.setQueueId(queueId, context.getRandom());
-                  }
-                }
-              }
-              onFinished.accept(failure);
-            });
+  void startLookups() {
+    context.getQueues().updateNames(names, this::onNamesUpdated);
+  }
+
+  /** Returns false if it has ended. Otherwise, it changes no send and calls no listener. */
+  boolean tryCancel() {
+    boolean wasRunning = !ended;
+    ended = true;
+    return wasRunning;
+  }
+
+  private void onNamesUpdated() {
+    if (ended) {
+      return;
+    }
+    QueueDirectory queues = context.getQueues();
+    if (refusedBatch.sends.stream()
+        .noneMatch(send -> queues.hasLaterId(send.staged.queue(), send.getQueueId()))) {
+      queues.verifyNames(names, this::onNamesVerified);
+      return;
+    }
+    for (PendingSend send : sends) {
+      if (queues.hasLaterId(send.staged.queue(), send.getQueueId())) {
+        send.setQueueId(queues.findCachedId(send.staged.queue()), context.getRandom());
+      }
+    }
+    ended = true;
+    onFinished.accept(null);
+  }
+
+  private void onNamesVerified(Map<String, QueueDirectory.Lookup> lookups) {
+    if (ended) {
+      return;
+    }
+    TillerException failure = QueueDirectory.findVerificationFailure(lookups.values());
+    if (failure == null) {
+      for (PendingSend send : sends) {
+        int queueId = Objects.requireNonNull(lookups.get(send.staged.queue())).getQueueId();
+        send.queueVerified = true;
+        if (queueId != send.getQueueId()) {
+          send.setQueueId(queueId, context.getRandom());
+        }
+      }
+    }
+    ended = true;
+    onFinished.accept(failure);
   }
 }

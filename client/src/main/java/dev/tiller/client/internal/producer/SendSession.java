@@ -26,7 +26,9 @@ import dev.tiller.protocol.wire.Wait;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,6 +45,9 @@ final class SendSession {
   /** Blocks a session until another has resolved its sends below {@code ordinal}. */
   private record Barrier(SendSession predecessor, long ordinal) {}
 
+  /** After this time, the queues of a refused batch are tried separately. */
+  private static final long MAX_SHARED_LOOKUP_MS = 500;
+
   private final ClientContext context;
   private final SendTracker tracker;
   private final long homeKey;
@@ -50,8 +55,15 @@ final class SendSession {
   private final Runnable turnHandler = this::onTurn;
   private final Deque<PendingSend> waitingSends = new ArrayDeque<>(2);
   private final Deque<SendBatch> batches = new ArrayDeque<>(2);
+
+  /**
+   * By name, the sends to queues whose IDs were refused. Other sends pass them during the lookup.
+   */
+  private final Map<String, List<PendingSend>> suspendedSends = new LinkedHashMap<>(0);
+
   private final List<Barrier> barriers = new ArrayList<>();
   private final List<SendSession> successors = new ArrayList<>();
+  private @Nullable RecreationDetector recreationDetector;
   private @Nullable SessionOpened identity;
   private String producerId = "";
 
@@ -107,6 +119,11 @@ final class SendSession {
     return lastFailure;
   }
 
+  /** Passes the waiting sends to {@code detector} while the shard is unavailable. */
+  void setRecreationDetector(RecreationDetector detector) {
+    recreationDetector = detector;
+  }
+
   /**
    * Holds back this session's sends until those of {@code predecessor} that match {@code filter}
    * now are resolved.
@@ -140,15 +157,24 @@ final class SendSession {
 
   /** Returns the sends that may still be stored. */
   Stream<PendingSend> streamSends() {
+    return Stream.concat(streamRetainedSends(), waitingSends.stream());
+  }
+
+  /** Returns those of {@link #streamSends} that {@link #takeWaitingSends} cannot remove. */
+  Stream<PendingSend> streamRetainedSends() {
     return Stream.of(
             abandonedSends.stream(),
             batches.stream().flatMap(batch -> batch.sends.stream()),
-            waitingSends.stream())
+            suspendedSends.values().stream().flatMap(List::stream))
         .flatMap(sends -> sends);
   }
 
   void enqueueSend(PendingSend send) {
     send.session = this;
+    if (!suspendedSends.isEmpty() && suspendedSends.containsKey(send.staged.queue())) {
+      suspendedSends.get(send.staged.queue()).add(send);
+      return;
+    }
     waitingSends.add(send);
     scheduleTransmit();
   }
@@ -168,6 +194,8 @@ final class SendSession {
     batches.clear();
     waitingSends.forEach(tracker::releaseSend);
     waitingSends.clear();
+    suspendedSends.values().forEach(sends -> sends.forEach(tracker::releaseSend));
+    suspendedSends.clear();
     if (!named && identity != null) {
       // The shard deletes the session after its retention time if this request is lost.
       context.getRouter().sendToKey(homeKey, createClose(identity.getSession()), response -> {});
@@ -176,7 +204,7 @@ final class SendSession {
 
   /** Closes the session and returns true if it has no work. */
   boolean tryCloseIfIdle() {
-    if (hasWork()) {
+    if (hasWork() || !suspendedSends.isEmpty()) {
       return false;
     }
     close();
@@ -278,7 +306,10 @@ final class SendSession {
 
   private boolean hasSendBelow(long ordinal) {
     PendingSend oldest = batches.isEmpty() ? peekWaitingSend() : batches.getFirst().sends.get(0);
-    return retiredId != null || (oldest != null && oldest.routingOrdinal < ordinal);
+    return retiredId != null
+        || (oldest != null && oldest.routingOrdinal < ordinal)
+        // A suspension takes sends out of the order of their ordinals.
+        || (rerouted && streamSends().anyMatch(send -> send.routingOrdinal < ordinal));
   }
 
   private void attemptBatch(SessionOpened current, SendBatch batch) {
@@ -312,7 +343,10 @@ final class SendSession {
     }
     if (response.hasFailure()) {
       batch.failure = response.getFailure();
-      batch.mayBeStored |= response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN;
+      if (response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN) {
+        batch.mayBeStored = true;
+        batch.sends.forEach(send -> send.unanswered = true);
+      }
       recovering = true;
     } else {
       failureCount = 0;
@@ -359,13 +393,71 @@ final class SendSession {
       abandonIdentity(current, failure);
     } else if (code == FailureCode.QUEUE_NOT_FOUND
         && !oldest.sends.stream().allMatch(send -> send.queueVerified)) {
-      recovering = true;
       dissolveRefusedBatches();
-      rerouted = true;
-      SendRerouter.rerouteSends(context, oldest, streamSends(), this::onSendsRerouted);
+      rerouteSends(oldest);
     } else {
       refuseOldestBatch(failure);
     }
+  }
+
+  /**
+   * The lookup of a deleted queue lasts as long as an outage of the controller. It holds back other
+   * queues only if the session promises an order across them.
+   */
+  private void rerouteSends(SendBatch refused) {
+    rerouted = true;
+    boolean ordersQueues = named || refused.sends.get(0).pinned;
+    if (!ordersQueues && refused.collectQueueNames().size() == 1) {
+      suspendSends(refused);
+      return;
+    }
+    recovering = true;
+    SendRerouter rerouter =
+        new SendRerouter(context, refused, streamSends(), this::onSendsRerouted);
+    if (!ordersQueues) {
+      long delayMs = Math.min(MAX_SHARED_LOOKUP_MS, context.getSettings().requestTimeoutMs() / 2);
+      context.getLoop().schedule(delayMs, () -> isolateUnlessRerouted(refused, rerouter));
+    }
+    rerouter.startLookups();
+  }
+
+  private void isolateUnlessRerouted(SendBatch refused, SendRerouter rerouter) {
+    if (rerouter.tryCancel()) {
+      refused.sends.forEach(send -> send.isolated = true);
+      onSendsRerouted(null);
+    }
+  }
+
+  private void suspendSends(SendBatch refused) {
+    String name = refused.sends.get(0).staged.queue();
+    List<PendingSend> sends = takeWaitingSends(send -> send.staged.queue().equals(name));
+    suspendedSends.put(name, new ArrayList<>(sends));
+    new SendRerouter(context, refused, sends.stream(), failure -> onSuspensionEnded(name, failure))
+        .startLookups();
+  }
+
+  private void onSuspensionEnded(String name, @Nullable TillerException lookupFailure) {
+    if (lookupFailure == null) {
+      resumeSends(name, false);
+    } else {
+      lastFailure = Failures.create(FailureCode.UNAVAILABLE, lookupFailure.getDetail());
+      long delayMs = context.getRouter().getSettings().maxRetryDelayMs();
+      context.getLoop().schedule(delayMs, () -> resumeSends(name, true));
+    }
+  }
+
+  /** If {@code isRetry}, the sends will probably be refused again, so they share no batch. */
+  private void resumeSends(String name, boolean isRetry) {
+    List<PendingSend> sends = Objects.requireNonNullElse(suspendedSends.remove(name), List.of());
+    for (int index = sends.size() - 1; index >= 0; index--) {
+      PendingSend send = sends.get(index);
+      if (isRetry) {
+        send.isolated = true;
+        tracker.failIfNearDeadline(send);
+      }
+      waitingSends.addFirst(send);
+    }
+    scheduleTransmit();
   }
 
   private void onSendsRerouted(@Nullable TillerException lookupFailure) {
@@ -480,6 +572,11 @@ final class SendSession {
     PendingSend oldest = peekWaitingSend();
     while (oldest != null && tracker.failIfNearDeadline(oldest)) {
       oldest = peekWaitingSend();
+    }
+    if (recreationDetector != null
+        && lastFailure != null
+        && lastFailure.getCode() != FailureCode.OVERLOADED) {
+      recreationDetector.checkSends(waitingSends);
     }
     recovering = false;
     scheduleTransmit();
