@@ -170,3 +170,15 @@ function decodeContent(text: string | null | undefined, base64: string | undefin
   }
   return base64 === undefined ? null : Buffer.from(base64, "base64");
 }
+
+/** Splits a receive's deliveries into the runs that share a lease. */
+export function groupByRun(deliveries: Delivery[]): Delivery[][] {
+  const runs: Delivery[][] = [];
+  deliveries.forEach((delivery, index) => {
+    if (delivery.key === null || delivery.key !== deliveries[index - 1]?.key) {
+      runs.push([]);
+    }
+    runs.at(-1)!.push(delivery);
+  });
+  return runs;
+}

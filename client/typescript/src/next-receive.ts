@@ -1,7 +1,7 @@
 import { type CommitBatcher, COMMITS_PATH } from "./commits.js";
 import { TillerError, toTillerError } from "./errors.js";
 import type { Delivery } from "./messages.js";
-import type { Transport } from "./transport.js";
+import type { RequestDelegate, Transport } from "./transport.js";
 
 /** After this time the worker receives separately, and late deliveries are released. */
 const REPLY_TIMEOUT_MS = 1000;
@@ -21,6 +21,7 @@ export class NextReceive {
 
   constructor(
     private readonly transport: Transport,
+    private readonly delegate: RequestDelegate,
     private readonly batcher: CommitBatcher,
     private readonly body: object,
     private readonly releaseDeliveries: (received: ReceiveResult) => Promise<void>,
@@ -35,7 +36,7 @@ export class NextReceive {
     const requestTime = performance.now();
     let reply;
     try {
-      reply = await this.transport.sendBatch(COMMITS_PATH, body, 1);
+      reply = await this.transport.sendBatch(COMMITS_PATH, body, 1, undefined, 0, this.delegate);
     } catch (error) {
       this.cancel();
       // A broker reports an invalid commit in its result, so this concerns the receive.

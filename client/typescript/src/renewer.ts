@@ -4,7 +4,7 @@ import type { Delivery } from "./messages.js";
 import { retryRequest } from "./retry.js";
 import { ATTEMPT_TIMEOUT_MS, formatPath, REQUEST_TIMEOUT_MS, type Transport } from "./transport.js";
 
-const RENEWALS_PER_LEASE = 3;
+export const RENEWALS_PER_LEASE = 3;
 /** The backup renews a lease whose renewal is late by this fraction of its duration. */
 const BACKUP_DELAY_FRACTION = 1 / 6;
 const MAX_BATCH_COUNT = 1000;

@@ -46,7 +46,7 @@ interface Problem {
   min_idle_ms?: number;
 }
 
-interface Response {
+export interface Response {
   status: number;
   clusterId?: string;
   text: string;
@@ -57,6 +57,23 @@ interface Broker {
   agent: http.Agent;
   /** Counts how often all connections of `agent` were replaced. */
   generation: number;
+  /** That of the last delegated request. */
+  delegatedGeneration: number;
+}
+
+/** A POST that another thread's transport sends, while this one keeps the choice of the broker. */
+export interface DelegatedRequest {
+  url: string;
+  generation: number;
+  clusterId?: string;
+  path: string;
+  body: string;
+  timeoutMs: number;
+}
+
+export interface RequestDelegate {
+  /** Returns null if it has sent nothing, and the caller must. */
+  sendRequest(request: DelegatedRequest): Promise<Response | null>;
 }
 
 export type TransportArguments = ConstructorParameters<typeof Transport>;
@@ -129,6 +146,7 @@ export class Transport {
     body = "",
     timeoutMs = ATTEMPT_TIMEOUT_MS,
     index = this.brokerIndex,
+    delegate?: RequestDelegate,
   ): Promise<T> {
     const content = Buffer.from(body);
     if (content.length > MAX_REQUEST_BYTES) {
@@ -139,9 +157,13 @@ export class Transport {
       void this.failBack();
     }
     const broker = this.brokers[index]!;
-    const { generation } = broker;
+    const { url, generation } = broker;
     try {
-      const response = await this.sendToBroker(broker, method, path, content, timeoutMs);
+      const clusterId = this.headers[CLUSTER_HEADER];
+      const response =
+        (delegate &&
+          (await delegate.sendRequest({ url, generation, clusterId, path, body, timeoutMs }))) ??
+        (await this.sendToBroker(broker, method, path, content, timeoutMs));
       if (!response.clusterId) {
         throw createProxyError(broker.url, response);
       }
@@ -156,6 +178,35 @@ export class Transport {
     }
   }
 
+  /** Makes one attempt of a POST through `delegate`. */
+  postThrough<T>(delegate: RequestDelegate, path: string, body: string): Promise<T> {
+    return this.sendRequest("POST", path, body, ATTEMPT_TIMEOUT_MS, this.brokerIndex, delegate);
+  }
+
+  /** Serves another thread's transport, whose cluster and replacements of connections it follows. */
+  async sendDelegatedRequest(request: DelegatedRequest): Promise<Response> {
+    const broker = this.brokers.find(({ url }) => url === request.url)!;
+    if (broker.delegatedGeneration < request.generation) {
+      broker.delegatedGeneration = request.generation;
+      replaceConnections(broker);
+    }
+    if (request.clusterId) {
+      this.headers[CLUSTER_HEADER] = request.clusterId;
+    }
+    const content = Buffer.from(request.body);
+    const response = await this.sendToBroker(
+      broker,
+      "POST",
+      request.path,
+      content,
+      request.timeoutMs,
+    );
+    if (response.clusterId) {
+      this.headers[CLUSTER_HEADER] ??= response.clusterId;
+    }
+    return response;
+  }
+
   /**
    * Posts `count` operations in one attempt, to the broker that is `brokerOffset` positions after the
    * current one. Returns their results or throws a TillerError.
@@ -166,13 +217,14 @@ export class Transport {
     count: number,
     timeoutMs?: number,
     brokerOffset = 0,
+    delegate?: RequestDelegate,
   ): Promise<{ results: (T | TillerError)[]; deliveries?: Delivery[] }> {
     const index = (this.brokerIndex + brokerOffset) % this.brokerCount;
     const { generation } = this.brokers[index]!;
     const { results = [], deliveries } = await this.sendRequest<{
       results?: (T | Problem)[];
       deliveries?: Delivery[];
-    }>("POST", path, body, timeoutMs, index);
+    }>("POST", path, body, timeoutMs, index, delegate);
     if (results.length !== count) {
       const detail = `the reply has ${results.length} results but the request had ${count} operations`;
       throw new TillerError("OUTCOME_UNKNOWN", detail);
@@ -297,6 +349,7 @@ function createBroker(url: string, tls: SecureContextOptions | undefined): Broke
     url: origin + pathname.replace(/\/$/, ""),
     agent: protocol === "https:" ? new https.Agent(options) : new http.Agent(options),
     generation: 0,
+    delegatedGeneration: 0,
   };
 }
 

@@ -5,7 +5,7 @@ import { Condition, MAX_TIMEOUT_MS } from "./condition.js";
 import { checkOptionNames, checkRange } from "./errors.js";
 import type { HandlerIsolation } from "./isolation.js";
 import { type Listeners, Reporter } from "./listeners.js";
-import type { Delivery } from "./messages.js";
+import { type Delivery, groupByRun } from "./messages.js";
 import { NextReceive, NO_DELIVERIES, type ReceiveResult } from "./next-receive.js";
 import { LeaseRenewer } from "./renewer.js";
 import { retryRequest, waitForAbort } from "./retry.js";
@@ -140,9 +140,9 @@ export class Worker extends Closeable {
   }
 
   private createNextReceive(): NextReceive {
-    const { queue, batcher } = this.runOptions;
+    const { queue, backupRenewer, batcher } = this.runOptions;
     const body = { ...this.createReceiveBody(1), queue };
-    return new NextReceive(this.transport, batcher, body, async (received) => {
+    return new NextReceive(this.transport, backupRenewer, batcher, body, async (received) => {
       for (const run of this.createRuns(received)) {
         await run.endLease();
         this.renewer.removeLease(run.lease);
@@ -170,8 +170,8 @@ export class Worker extends Closeable {
     const body = JSON.stringify(this.createReceiveBody(slotCount));
     const attempt = async () => {
       const requestTime = performance.now();
-      const { deliveries } = await this.transport.sendRequest<{ deliveries: Delivery[] }>(
-        "POST",
+      const { deliveries } = await this.transport.postThrough<{ deliveries: Delivery[] }>(
+        this.settings.backupRenewer,
         this.receivePath,
         body,
       );
@@ -191,14 +191,7 @@ export class Worker extends Closeable {
   }
 
   private createRuns({ deliveries, requestTime }: ReceiveResult): Run[] {
-    const groups: Delivery[][] = [];
-    deliveries.forEach((delivery, index) => {
-      if (delivery.key === null || delivery.key !== deliveries[index - 1]?.key) {
-        groups.push([]);
-      }
-      groups.at(-1)!.push(delivery);
-    });
-    return groups.map((group) => {
+    return groupByRun(deliveries).map((group) => {
       const lease = this.renewer.addLease(group[0]!, requestTime);
       return new Run(group, lease, this.runOptions);
     });

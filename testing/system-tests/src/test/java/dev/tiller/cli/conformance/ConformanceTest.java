@@ -208,6 +208,37 @@ class ConformanceTest extends ConformanceFixture {
         });
   }
 
+  /** The handler outlasts the test, so the last attempt waits for the whole pause of 5 s. */
+  @Test
+  void lastAttemptAfterAnExpiryWaitsForTheHandlerOfAnotherWorker() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue busy = createQueue();
+          TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(2));
+          TestQueue output = createQueue();
+          driver.sendMessages(
+              input.createInput("expired", ""), busy.createInput("slow", "", "sleep_ms", "600000"));
+          ReceiveOptions options =
+              ReceiveOptions.DEFAULT
+                  .withWaitTime(TIMEOUT)
+                  .withLeaseDuration(Duration.ofMillis(500));
+          observer.getLowLevelClient().receive(input.name, options).join();
+          driver.startWorker(busy.name, output.name);
+          TestQueue.waitUntil(() -> busy.readStats().leased() == 1);
+          // Its output shows that the worker has read the earlier delivery.
+          driver.sendMessages(busy.createInput("later", ""));
+          output.waitForStoredCount(1);
+          TestQueue.waitUntil(() -> input.readStats().leased() == 0);
+          long startNanos = System.nanoTime();
+
+          driver.startWorker(input.name, output.name);
+
+          output.waitForStoredCount(2);
+          assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+              .isGreaterThan(Duration.ofSeconds(4));
+        });
+  }
+
   /** Returns how long before a handler of 1 s a last attempt was committed. */
   private long measureLeadOfLastAttemptMs(ClientProcess driver) {
     TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(2));
