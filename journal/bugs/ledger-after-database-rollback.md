@@ -8,7 +8,7 @@
 
 The writer does not correct the balance itself. Other programs may write it, and the IDs of the other lost payments are gone, so a redrive could apply one again.
 
-**Remaining.** An account is checked only at its next payment. The states have what an operator needs to check the others.
+Accounts without a further payment are checked since [a later change](ledger-idle-account-stays-wrong.md).
 
 **Cost.** Two indexed reads and one state per payment.
 

@@ -100,6 +100,65 @@ class LedgerRollbackTest {
     }
   }
 
+  @Test
+  void accountWithoutAFurtherPaymentIsReportedAfterARollback(EmbeddedBroker broker)
+      throws IOException, SQLException {
+    broker.getClient().getAdminClient().createQueue(QUEUE, QueueOptions.DEFAULT).join();
+    MessageAdmin messages = broker.getClient().getAdminClient().getMessageAdmin();
+    try (PostgresServer postgres = new PostgresServer();
+        Producer producer = broker.getClient().openProducer()) {
+      postgres.executeSql(Files.readString(Path.of("sql/ledger.sql")));
+      try (ChildProcess writer = postgres.startExample(LedgerWriter.class, broker)) {
+        producer.send(QUEUE, "intact", "5".getBytes(UTF_8)).join();
+        producer.send(QUEUE, "idle", "70".getBytes(UTF_8)).join();
+        awaitStats(messages, stats -> stats.committedTotal() == 2);
+
+        postgres.executeSql("DELETE FROM applied_messages WHERE account = 'idle'");
+
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(
+                () ->
+                    assertThat(postgres.readExampleLog())
+                        .containsPattern("\"idle\".*balance was 70")
+                        .doesNotContain("intact"));
+      }
+    }
+  }
+
+  @Test
+  void stateStaysSmallAndShowsARollbackAfterManyRepeatedPayments(EmbeddedBroker broker)
+      throws IOException, SQLException {
+    broker.getClient().getAdminClient().createQueue(QUEUE, QueueOptions.DEFAULT).join();
+    try (PostgresServer postgres = new PostgresServer();
+        Producer producer = broker.getClient().openProducer()) {
+      postgres.executeSql(Files.readString(Path.of("sql/ledger.sql")));
+      producer.send(QUEUE, "account", "70".getBytes(UTF_8)).join();
+      Delivery payment =
+          broker
+              .getClient()
+              .getLowLevelClient()
+              .receive(QUEUE, ReceiveOptions.DEFAULT.withWaitTime(Duration.ofMinutes(1)))
+              .join()
+              .get(0);
+      postgres.executeSql(
+          "INSERT INTO accounts VALUES ('account', 0, 0); INSERT INTO applied_messages VALUES ('account', 'newer')");
+      String ids = "newer";
+      LedgerWriter.applyPayment(postgres.getJdbcUrl(), payment, "");
+
+      for (int count = 0; count < 10; count++) {
+        ids = LedgerWriter.applyPayment(postgres.getJdbcUrl(), payment, ids).orElseThrow();
+        assertThat(ids).endsWith(" 70");
+        ids = ids.split(" ")[0];
+        assertThat(ids.split(",")).hasSizeLessThanOrEqualTo(8);
+      }
+
+      postgres.executeSql(
+          "DELETE FROM applied_messages WHERE message_id <> '%s'".formatted(payment.messageId()));
+      assertThat(LedgerWriter.applyPayment(postgres.getJdbcUrl(), payment, ids)).isEmpty();
+    }
+  }
+
   private static void awaitStats(MessageAdmin messages, Predicate<QueueStats> predicate) {
     await()
         .atMost(Duration.ofMinutes(1))

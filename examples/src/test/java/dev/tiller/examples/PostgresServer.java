@@ -183,6 +183,10 @@ final class PostgresServer implements AutoCloseable {
     return ChildProcess.start(command, Map.of(), directory.resolve("example.log"));
   }
 
+  String readExampleLog() throws IOException {
+    return Files.readString(directory.resolve("example.log"));
+  }
+
   /**
    * Starts an example, and applies {@code fault} while it is in the trigger {@code
    * faults.wait_for_lock}.
