@@ -122,6 +122,10 @@ final class PendingSend extends IntrusiveList.Node<PendingSend> {
     }
   }
 
+  boolean hasSameDestination(PendingSend other) {
+    return staged.queue().equals(other.staged.queue());
+  }
+
   boolean hasSuppliedSequence() {
     return suppliedSequence != NO_SEQUENCE;
   }

@@ -1,11 +1,14 @@
 package dev.tiller.client.internal.producer;
 
 import dev.tiller.client.internal.ClientContext;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the queues that were created again while their sends wait for the former shard, which is
@@ -24,9 +27,11 @@ final class RecreationDetector {
   }
 
   /** Checks the oldest of each queue's {@code waitingSends}, which the listener may then change. */
-  void checkSends(Collection<PendingSend> waitingSends) {
+  void checkSends(Collection<PendingSend> waitingSends, @Nullable Failure lastFailure) {
     long nowMs = context.getMonotonicMs();
-    if (nowMs < nextCheckMs) {
+    if (nowMs < nextCheckMs
+        || lastFailure == null
+        || lastFailure.getCode() == FailureCode.OVERLOADED) {
       return;
     }
     nextCheckMs = nowMs + CHECK_INTERVAL_MS;

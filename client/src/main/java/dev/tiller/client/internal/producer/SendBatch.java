@@ -5,6 +5,7 @@ import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.SessionOpened;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,14 @@ final class SendBatch {
     sends.add(send);
     byteCount += send.staged.getEncodedBytes();
     return true;
+  }
+
+  void recordFailure(Failure attemptFailure) {
+    failure = attemptFailure;
+    if (attemptFailure.getCode() == FailureCode.OUTCOME_UNKNOWN) {
+      mayBeStored = true;
+      sends.forEach(send -> send.unanswered = true);
+    }
   }
 
   long getEndSequence() {

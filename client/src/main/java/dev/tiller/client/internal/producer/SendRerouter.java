@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * them, so they keep their order. Owned by the loop.
  */
 final class SendRerouter {
+  private static final long MAX_SHARED_LOOKUP_MS = 500;
+
   private final ClientContext context;
   private final SendBatch refusedBatch;
   private final Set<String> names;
@@ -44,11 +46,21 @@ final class SendRerouter {
     context.getQueues().updateNames(names, this::onNamesUpdated);
   }
 
-  /** Returns false if it has ended. Otherwise, it changes no send and calls no listener. */
-  boolean tryCancel() {
-    boolean wasRunning = !ended;
-    ended = true;
-    return wasRunning;
+  /**
+   * Ends early if the lookups are slow, with the refused sends isolated. The shard then shows which
+   * of their queues it refuses.
+   */
+  void scheduleIsolation() {
+    long delayMs = Math.min(MAX_SHARED_LOOKUP_MS, context.getSettings().requestTimeoutMs() / 2);
+    context.getLoop().schedule(delayMs, this::isolateUnlessEnded);
+  }
+
+  private void isolateUnlessEnded() {
+    if (!ended) {
+      ended = true;
+      refusedBatch.sends.forEach(send -> send.isolated = true);
+      onFinished.accept(null);
+    }
   }
 
   private void onNamesUpdated() {

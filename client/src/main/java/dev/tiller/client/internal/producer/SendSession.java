@@ -26,9 +26,7 @@ import dev.tiller.protocol.wire.Wait;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,9 +43,6 @@ final class SendSession {
   /** Blocks a session until another has resolved its sends below {@code ordinal}. */
   private record Barrier(SendSession predecessor, long ordinal) {}
 
-  /** After this time, the queues of a refused batch are tried separately. */
-  private static final long MAX_SHARED_LOOKUP_MS = 500;
-
   private final ClientContext context;
   private final SendTracker tracker;
   private final long homeKey;
@@ -55,12 +50,7 @@ final class SendSession {
   private final Runnable turnHandler = this::onTurn;
   private final Deque<PendingSend> waitingSends = new ArrayDeque<>(2);
   private final Deque<SendBatch> batches = new ArrayDeque<>(2);
-
-  /**
-   * By name, the sends to queues whose IDs were refused. Other sends pass them during the lookup.
-   */
-  private final Map<String, List<PendingSend>> suspendedSends = new LinkedHashMap<>(0);
-
+  private final SuspendedSends suspendedSends;
   private final List<Barrier> barriers = new ArrayList<>();
   private final List<SendSession> successors = new ArrayList<>();
   private @Nullable RecreationDetector recreationDetector;
@@ -113,6 +103,7 @@ final class SendSession {
     this.tracker = tracker;
     this.homeKey = homeKey;
     this.named = named;
+    suspendedSends = new SuspendedSends(context, this::onSendsResumed);
   }
 
   @Nullable Failure getLastFailure() {
@@ -165,18 +156,16 @@ final class SendSession {
     return Stream.of(
             abandonedSends.stream(),
             batches.stream().flatMap(batch -> batch.sends.stream()),
-            suspendedSends.values().stream().flatMap(List::stream))
+            suspendedSends.streamSends())
         .flatMap(sends -> sends);
   }
 
   void enqueueSend(PendingSend send) {
     send.session = this;
-    if (!suspendedSends.isEmpty() && suspendedSends.containsKey(send.staged.queue())) {
-      suspendedSends.get(send.staged.queue()).add(send);
-      return;
+    if (!suspendedSends.tryAdd(send)) {
+      waitingSends.add(send);
+      scheduleTransmit();
     }
-    waitingSends.add(send);
-    scheduleTransmit();
   }
 
   /** Transmits after the tasks already queued, so that their sends share a batch. */
@@ -194,7 +183,7 @@ final class SendSession {
     batches.clear();
     waitingSends.forEach(tracker::releaseSend);
     waitingSends.clear();
-    suspendedSends.values().forEach(sends -> sends.forEach(tracker::releaseSend));
+    suspendedSends.streamSends().forEach(tracker::releaseSend);
     suspendedSends.clear();
     if (!named && identity != null) {
       // The shard deletes the session after its retention time if this request is lost.
@@ -342,11 +331,7 @@ final class SendSession {
       return;
     }
     if (response.hasFailure()) {
-      batch.failure = response.getFailure();
-      if (response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN) {
-        batch.mayBeStored = true;
-        batch.sends.forEach(send -> send.unanswered = true);
-      }
+      batch.recordFailure(response.getFailure());
       recovering = true;
     } else {
       failureCount = 0;
@@ -406,56 +391,30 @@ final class SendSession {
    */
   private void rerouteSends(SendBatch refused) {
     rerouted = true;
-    boolean ordersQueues = named || refused.sends.get(0).pinned;
+    PendingSend first = refused.sends.get(0);
+    boolean ordersQueues = named || first.pinned;
     if (!ordersQueues && refused.collectQueueNames().size() == 1) {
-      suspendSends(refused);
+      suspendedSends.suspendQueue(refused, takeWaitingSends(first::hasSameDestination));
       return;
     }
     recovering = true;
     SendRerouter rerouter =
         new SendRerouter(context, refused, streamSends(), this::onSendsRerouted);
     if (!ordersQueues) {
-      long delayMs = Math.min(MAX_SHARED_LOOKUP_MS, context.getSettings().requestTimeoutMs() / 2);
-      context.getLoop().schedule(delayMs, () -> isolateUnlessRerouted(refused, rerouter));
+      rerouter.scheduleIsolation();
     }
     rerouter.startLookups();
   }
 
-  private void isolateUnlessRerouted(SendBatch refused, SendRerouter rerouter) {
-    if (rerouter.tryCancel()) {
-      refused.sends.forEach(send -> send.isolated = true);
-      onSendsRerouted(null);
-    }
-  }
-
-  private void suspendSends(SendBatch refused) {
-    String name = refused.sends.get(0).staged.queue();
-    List<PendingSend> sends = takeWaitingSends(send -> send.staged.queue().equals(name));
-    suspendedSends.put(name, new ArrayList<>(sends));
-    new SendRerouter(context, refused, sends.stream(), failure -> onSuspensionEnded(name, failure))
-        .startLookups();
-  }
-
-  private void onSuspensionEnded(String name, @Nullable TillerException lookupFailure) {
-    if (lookupFailure == null) {
-      resumeSends(name, false);
-    } else {
+  private void onSendsResumed(List<PendingSend> sends, @Nullable TillerException lookupFailure) {
+    if (lookupFailure != null) {
       lastFailure = Failures.create(FailureCode.UNAVAILABLE, lookupFailure.getDetail());
-      long delayMs = context.getRouter().getSettings().maxRetryDelayMs();
-      context.getLoop().schedule(delayMs, () -> resumeSends(name, true));
+      // They will probably be refused again, so they share no batch.
+      sends.forEach(send -> send.isolated = true);
+      sends.forEach(tracker::failIfNearDeadline);
     }
-  }
-
-  /** If {@code isRetry}, the sends will probably be refused again, so they share no batch. */
-  private void resumeSends(String name, boolean isRetry) {
-    List<PendingSend> sends = Objects.requireNonNullElse(suspendedSends.remove(name), List.of());
     for (int index = sends.size() - 1; index >= 0; index--) {
-      PendingSend send = sends.get(index);
-      if (isRetry) {
-        send.isolated = true;
-        tracker.failIfNearDeadline(send);
-      }
-      waitingSends.addFirst(send);
+      waitingSends.addFirst(sends.get(index));
     }
     scheduleTransmit();
   }
@@ -573,10 +532,8 @@ final class SendSession {
     while (oldest != null && tracker.failIfNearDeadline(oldest)) {
       oldest = peekWaitingSend();
     }
-    if (recreationDetector != null
-        && lastFailure != null
-        && lastFailure.getCode() != FailureCode.OVERLOADED) {
-      recreationDetector.checkSends(waitingSends);
+    if (recreationDetector != null) {
+      recreationDetector.checkSends(waitingSends, lastFailure);
     }
     recovering = false;
     scheduleTransmit();
