@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A worker whose executor, handler, broker or own process misbehaves. */
 class WorkerFaultTest {
@@ -146,6 +148,35 @@ class WorkerFaultTest {
 
     assertThat(cluster.takeCall(SUBSCRIBE).getRequest().getSubscribe().getHeldTokensList())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEFER", "PARK", "DEAD_LETTER"})
+  void pausedWorkerRevokesALeaseWhoseDecisionTimesOut(Nack.Action action) {
+    Worker worker =
+        builder.start(
+            (message, transaction) -> {
+              switch (action) {
+                case DEFER -> transaction.defer(Duration.ZERO);
+                case PARK -> transaction.park("invalid");
+                default -> transaction.deadLetter("invalid");
+              }
+            });
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 1, "x"));
+    assertThat(takeNack().getAction()).isEqualTo(action);
+    worker.pause();
+    cluster.loop.runUntilIdle();
+    cluster.acceptCall(subscription);
+    cluster.stopBroker();
+    cluster.loop.advanceMs(2L * SEND_TIMEOUT_MS);
+
+    cluster.startBroker();
+    cluster.loop.advanceMs(SEND_TIMEOUT_MS);
+
+    var revocation = cluster.takeCall(SUBSCRIBE).getRequest().getSubscribe();
+    assertThat(revocation.getReconnecting()).isTrue();
+    assertThat(revocation.getHeldTokensList()).isEmpty();
   }
 
   @Test

@@ -319,7 +319,8 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
               if (decisionSent) {
                 onDecisionAnswered(response, earlierOutcomeUnknown);
               }
-              if (nack.getUnattempted()) {
+              // An expiry stands in only for a plain nack, so any other lease is revoked.
+              if (nack.getUnattempted() || nack.getAction() != Nack.Action.RETRY) {
                 worker.onReturnEnded(nack.getLease(), response);
               }
               if (response.hasFailure()) {
