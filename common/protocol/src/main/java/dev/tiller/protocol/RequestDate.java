@@ -20,7 +20,7 @@ public final class RequestDate {
   }
 
   /** Returns whether a stored time is far ahead of both a caller's clock and this broker's. */
-  static boolean isFromFastClock(long storedTimeMs, long dateMs, long nowMs) {
+  public static boolean isFromFastClock(long storedTimeMs, long dateMs, long nowMs) {
     return storedTimeMs - Math.max(dateMs, nowMs) > Limits.MAX_REQUEST_AGE_MS;
   }
 

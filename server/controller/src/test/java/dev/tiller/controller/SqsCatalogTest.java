@@ -19,6 +19,8 @@ import dev.tiller.protocol.wire.Tag;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SqsCatalogTest {
   private final FakeCluster cluster = FakeCluster.startCluster(3, 1);
@@ -36,6 +38,39 @@ class SqsCatalogTest {
     assertThat(getFailure(createUpdate(5000, lateDateMs)).getDateConflict()).isTrue();
     assertThat(getFailure(deletion).getDateConflict()).isTrue();
     assertThat(getQueue().getQueue().getSettings().getLeaseMs()).isEqualTo(30_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0, 0", "30000, 0, 0", "1000, 20000, 2000"})
+  void copyOfAChangeDoesNotUndoALaterOne(int leaseMs, long skewMs, long intervalMs) {
+    cluster.createQueue("q");
+    cluster.executeRequest(createUpdate(30_000, cluster.loop.getWallClockMs()));
+    long dateMs = cluster.loop.getWallClockMs() + skewMs;
+    cluster.executeRequest(createUpdate(leaseMs, dateMs));
+    cluster.loop.advanceMs(intervalMs);
+    for (int index = 0; index < 20; index++) {
+      cluster.executeRequest(createUpdate(2000 + index, dateMs + intervalMs));
+    }
+
+    assertThat(getFailure(createUpdate(leaseMs, dateMs)).getDateConflict()).isTrue();
+
+    cluster.executeRequest(createUpdate(2019, dateMs + intervalMs));
+    cluster.executeRequest(createUpdate(leaseMs, dateMs + intervalMs + 1000));
+    assertThat(getQueue().getQueue().getSettings().getLeaseMs()).isEqualTo(leaseMs);
+  }
+
+  @Test
+  void onlyDifferentChangesCountTowardsTheLimitOfOneDate() {
+    cluster.createQueue("q");
+    long dateMs = cluster.loop.getWallClockMs() + 1000;
+    for (int index = 0; index < 128; index++) {
+      cluster.executeRequest(createUpdate(1000 + index / 2, dateMs));
+    }
+
+    assertThat(getFailure(createUpdate(2000, dateMs)).getDetail()).contains("limit of 64");
+
+    cluster.loop.advanceMs(2000);
+    cluster.executeRequest(createUpdate(2000, cluster.loop.getWallClockMs()));
   }
 
   @Test

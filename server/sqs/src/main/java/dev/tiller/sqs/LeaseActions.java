@@ -98,7 +98,9 @@ final class LeaseActions {
     Duration timeout = Duration.ofSeconds(timeoutS);
     // The date only orders the requests of one consumer, so it may have any skew.
     RequestStamp stamp =
-        request.createStamp(Math.max(0, request.getDateMs(Long.MAX_VALUE))).build();
+        request
+            .createStamp(Math.max(0, request.getDateMs(Long.MAX_VALUE)), timeout.toString())
+            .build();
     CompletableFuture<Duration> change =
         timeout.isZero()
             ? request
@@ -106,7 +108,9 @@ final class LeaseActions {
                 .endLease(lease, "the visibility timeout was set to 0", stamp)
                 .thenApply(unused -> timeout)
             : request.getCalls().replaceDeadline(lease, timeout, stamp);
-    return SqsException.mapErrors(change, VISIBILITY_ERRORS)
+    return SqsException.delayIfSuperseded(
+            SqsException.mapErrors(change, VISIBILITY_ERRORS),
+            request.isIdentifiedByDate() ? SqsRequest.DATE_RESOLUTION_MS : 0)
         .thenApply(
             remaining -> {
               if (remaining.compareTo(timeout) < 0) {

@@ -47,7 +47,7 @@ final class MoveTaskActions {
     MoveTask.Builder task =
         MoveTask.newBuilder()
             .setTaskId(
-                UUID.nameUUIDFromBytes(request.chooseInvocationId().getBytes(UTF_8))
+                UUID.nameUUIDFromBytes(request.chooseCopyId(target + " " + rate).getBytes(UTF_8))
                     .getLeastSignificantBits())
             .setRunnerId(ThreadLocalRandom.current().nextLong())
             .setTargetQueue(target)
@@ -76,8 +76,17 @@ final class MoveTaskActions {
                     runnerPermits.release();
                   }
                 });
-    return SqsException.mapErrors(start, ERRORS)
-        .thenApply(started -> Map.of("TaskHandle", formatHandle(source, started)));
+    CompletableFuture<?> reply =
+        SqsException.mapErrors(start, ERRORS)
+            .thenApply(
+                started -> {
+                  if (request.isIdentifiedByDate() && started.getRunnerId() != task.getRunnerId()) {
+                    throw SqsError.REQUEST_SUPERSEDED.createException(
+                        "the request may be a copy of an equal one with the same date");
+                  }
+                  return Map.of("TaskHandle", formatHandle(source, started));
+                });
+    return SqsException.delayIfSuperseded(reply, SqsRequest.DATE_RESOLUTION_MS);
   }
 
   static CompletableFuture<?> cancelTask(SqsRequest request) {

@@ -162,13 +162,13 @@ final class QueueActions {
 
   private static CompletableFuture<?> updateQueue(
       SqsRequest request, QueueChanges.Builder changes, long dateMs) {
-    return putQueue(
-            request,
-            PutQueue.newBuilder()
-                .setName(request.getQueue())
-                .setMode(PutQueue.Mode.UPDATE)
-                .setChanges(changes)
-                .setRequestDateMs(dateMs))
+    PutQueue.Builder put =
+        PutQueue.newBuilder()
+            .setName(request.getQueue())
+            .setMode(PutQueue.Mode.UPDATE)
+            .setChanges(changes)
+            .setRequestDateMs(dateMs);
+    return SqsException.delayIfSuperseded(putQueue(request, put), SqsRequest.DATE_RESOLUTION_MS)
         .thenApply(response -> Map.of());
   }
 

@@ -2,7 +2,6 @@ package dev.tiller.sqs;
 
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.spi.StaleTicketException;
-import dev.tiller.gateway.api.ReplyDelay;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
@@ -23,9 +22,6 @@ import java.util.concurrent.TimeoutException;
  * stamp. A later purge thus makes the controller refuse the stamp, or invalidates the ticket.
  */
 final class QueuePurge {
-  /** A retry after this delay has a later date, so it does not count as a copy. */
-  private static final long DATE_RESOLUTION_MS = 1000;
-
   private final SqsRequest request;
   private final long dateMs;
   private final long deadlineMs = getMonotonicMs() + Limits.LAST_HTTP_PURGE_STEP_MS;
@@ -41,7 +37,9 @@ final class QueuePurge {
             .setName(request.getQueue())
             .setMode(PutQueue.Mode.UPDATE)
             .setPurge(
-                request.createStamp(dateMs).setExecutionId(ThreadLocalRandom.current().nextLong()))
+                request
+                    .createStamp(dateMs, "")
+                    .setExecutionId(ThreadLocalRandom.current().nextLong()))
             .build();
     disconnection = request.http().cancelOnDisconnect(new CompletableFuture<>());
   }
@@ -63,17 +61,12 @@ final class QueuePurge {
 
   /** Records the stamp, or confirms that it is still the queue's last. */
   private CompletableFuture<QueueEntry> recordStamp(long refusalDelayMs) {
-    return request
-        .getCalls()
-        .writeController(ControllerRequest.newBuilder().setPutQueue(stampUpdate))
-        .thenApply(ControllerResponse::getQueue)
-        .exceptionallyCompose(
-            failure -> {
-              SqsException refusal = SqsException.fromFailure(failure);
-              return ReplyDelay.delayReply(
-                      refusal.getError() == SqsError.REQUEST_SUPERSEDED ? refusalDelayMs : 0)
-                  .thenCompose(unused -> CompletableFuture.failedFuture(refusal));
-            });
+    return SqsException.delayIfSuperseded(
+        request
+            .getCalls()
+            .writeController(ControllerRequest.newBuilder().setPutQueue(stampUpdate))
+            .thenApply(ControllerResponse::getQueue),
+        refusalDelayMs);
   }
 
   /** The empty {@code ticket} deletes nothing, and obtains a valid one. */
@@ -101,7 +94,7 @@ final class QueuePurge {
 
   private CompletableFuture<Long> restartIfStale(QueueEntry entry, Throwable failure) {
     if (failure instanceof StaleTicketException stale) {
-      return recordStamp(DATE_RESOLUTION_MS)
+      return recordStamp(SqsRequest.DATE_RESOLUTION_MS)
           .thenCompose(current -> deleteMessages(current, stale.getTicket()));
     }
     if (failure instanceof CancellationException) {

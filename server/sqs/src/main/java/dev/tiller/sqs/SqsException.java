@@ -6,6 +6,7 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.spi.DateConflictException;
 import dev.tiller.client.proxy.spi.MessageRefusalException;
+import dev.tiller.gateway.api.ReplyDelay;
 import dev.tiller.gateway.http.Problem;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +76,16 @@ final class SqsException extends RuntimeException {
     return operation.exceptionally(
         failure -> {
           throw fromFailure(failure, errors);
+        });
+  }
+
+  /** Reports a failure of {@code operation} with {@code REQUEST_SUPERSEDED} after a delay. */
+  static <T> CompletableFuture<T> delayIfSuperseded(CompletableFuture<T> operation, long delayMs) {
+    return operation.exceptionallyCompose(
+        failure -> {
+          SqsException refusal = fromFailure(failure);
+          return ReplyDelay.delayReply(refusal.error == SqsError.REQUEST_SUPERSEDED ? delayMs : 0)
+              .thenCompose(unused -> CompletableFuture.failedFuture(refusal));
         });
   }
 

@@ -26,6 +26,9 @@ record SqsRequest(ApiRequest http, Parameters parameters) {
   /** A request runs for up to 10 s, and must end within {@link Limits#MAX_REQUEST_AGE_MS}. */
   private static final long MAX_ADMIN_SKEW_MS = Limits.MAX_REQUEST_AGE_MS - 10_000;
 
+  /** A retry after this delay has a later date, so it does not count as a copy. */
+  static final long DATE_RESOLUTION_MS = 1000;
+
   private static final String DATE_HEADER = "X-Amz-Date";
   private static final DateTimeFormatter DATE_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
@@ -95,21 +98,39 @@ record SqsRequest(ApiRequest http, Parameters parameters) {
 
   /** Returns the ID that an SDK gives all attempts of one call, or else a random one. */
   String chooseInvocationId() {
+    String invocationId = findInvocationId();
+    return invocationId == null ? UUID.randomUUID().toString() : invocationId;
+  }
+
+  /** Returns whether {@link #chooseCopyId} may be that of another call. */
+  boolean isIdentifiedByDate() {
+    return findInvocationId() == null && http.findHeader(DATE_HEADER) != null;
+  }
+
+  /**
+   * Returns an ID that all copies of this request have. Without an invocation ID, so has another
+   * call with the same date and {@code content}, which must thus be refused and not ignored.
+   */
+  String chooseCopyId(String content) {
+    return isIdentifiedByDate()
+        ? http.findHeader(DATE_HEADER) + " " + content
+        : chooseInvocationId();
+  }
+
+  private @Nullable String findInvocationId() {
     String invocationId = http.findHeader("amz-sdk-invocation-id");
     if (invocationId == null) {
       // The SDK for PHP has this name.
       invocationId = http.findHeader("aws-sdk-invocation-id");
     }
-    return invocationId == null || invocationId.isBlank()
-        ? UUID.randomUUID().toString()
-        : invocationId;
+    return invocationId == null || invocationId.isBlank() ? null : invocationId;
   }
 
   /** Returns what all copies of this request have in common. */
-  RequestStamp.Builder createStamp(long dateMs) {
+  RequestStamp.Builder createStamp(long dateMs, String content) {
     return RequestStamp.newBuilder()
         .setDateMs(dateMs - dateMs % 1000)
-        .setInvocationHash(chooseInvocationId().hashCode());
+        .setInvocationHash(chooseCopyId(content).hashCode());
   }
 
   /** Refuses a request that is dated before {@code minDateMs}. */

@@ -1,14 +1,18 @@
 package dev.tiller.sqs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.sqs.SqsClient;
 
 /** A proxy's copy of a request, with its date and invocation ID, undoes no later request. */
@@ -17,9 +21,12 @@ class LateRequestTest {
   private final SqsClient sqs = TestBrokers.configureSdk(TestBrokers.getSharedEndpoint()).build();
 
   private final TestQueue queue = TestQueue.createStandard(sqs, "VisibilityTimeout", "600");
+  private boolean hasInvocationIds = true;
 
-  @Test
-  void copyOfAPurgeKeepsALaterMessage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copyOfAPurgeKeepsALaterMessage(boolean hasInvocationIds) {
+    this.hasInvocationIds = hasInvocationIds;
     IntSupplier purge = createRequest("PurgeQueue", "", Instant.now());
     assertThat(purge.getAsInt()).isEqualTo(200);
     queue.sendMessage("later");
@@ -33,7 +40,37 @@ class LateRequestTest {
   }
 
   @Test
-  void lateVisibilityChangeKeepsALaterExtension() {
+  void copyOfAnAttributeChangeKeepsALaterOneOfItsSecond() {
+    Instant date = Instant.now();
+    String fields = ", 'Attributes': {'MessageRetentionPeriod': '%d'}";
+    IntSupplier first = createRequest("SetQueueAttributes", fields.formatted(60), date);
+    assertThat(first.getAsInt()).isEqualTo(200);
+    assertThat(createRequest("SetQueueAttributes", fields.formatted(86_400), date).getAsInt())
+        .isEqualTo(200);
+
+    assertThat(first.getAsInt()).isEqualTo(503);
+  }
+
+  @Test
+  void copyOfAStartWithoutAnInvocationIdIsNoSecondMoveTask() {
+    String arn = queue.getArn();
+    String body = "{'SourceArn': '%s'}".formatted(arn);
+    String[] header = {"X-Amz-Date", RawCaller.formatDate(Instant.now())};
+    assertThat(RawCaller.callAction("StartMessageMoveTask", body, header).status()).isEqualTo(200);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> sqs.listMessageMoveTasks(list -> list.sourceArn(arn)).results().get(0).status(),
+            "COMPLETED"::equals);
+
+    assertThat(RawCaller.callAction("StartMessageMoveTask", body, header).status())
+        .isNotEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lateVisibilityChangeKeepsALaterExtension(boolean hasInvocationIds) {
+    this.hasInvocationIds = hasInvocationIds;
     queue.sendMessage("a");
     String handle = queue.awaitMessage().receiptHandle();
     String fields = ", 'ReceiptHandle': '%s', 'VisibilityTimeout': ".formatted(handle);
@@ -71,7 +108,7 @@ class LateRequestTest {
     String[] headers = {
       "X-Amz-Date",
       RawCaller.formatDate(date),
-      "amz-sdk-invocation-id",
+      hasInvocationIds ? "amz-sdk-invocation-id" : "unused-header",
       UUID.randomUUID().toString()
     };
     return () -> RawCaller.callAction(action, body, headers).status();

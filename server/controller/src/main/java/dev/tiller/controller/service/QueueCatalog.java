@@ -103,18 +103,25 @@ final class QueueCatalog {
       return createEntry(recordPurge(existing, request.getPurge())).build();
     }
     QueueRecord updated = applyChanges(principal, existing, request.getChanges());
-    long changeTimeMs = RequestDates.getChangeTimeMs(dateMs, loop.getWallClockMs());
+    long nowMs = loop.getWallClockMs();
+    long changeTimeMs = RequestDates.getChangeTimeMs(dateMs, nowMs);
+    boolean isDatedUpdate = dateMs != 0 && request.getMode() == PutQueue.Mode.UPDATE;
+    boolean isStamped = isDatedUpdate && metadata.hasFeatureLevel(FeatureLevel.V5);
     // An update that confirms the current values must still exclude the earlier requests.
-    boolean advancesDate =
-        dateMs != 0
-            && request.getMode() == PutQueue.Mode.UPDATE
-            && changeTimeMs > RequestDates.getChangedAtMs(existing);
-    if (!updated.equals(existing) || advancesDate) {
+    boolean needsRecord =
+        isStamped
+            ? ChangeStamps.needsStamp(existing, request, nowMs)
+            : isDatedUpdate && changeTimeMs > RequestDates.getChangedAtMs(existing);
+    if (!updated.equals(existing) || needsRecord) {
       if (request.getMode() == PutQueue.Mode.CREATE) {
         throw new RefusalException(
             FailureCode.CONFLICT, "queue \"" + name + "\" already exists with other settings");
       }
-      RequestDates.checkChange(existing, dateMs, loop.getWallClockMs());
+      RequestDates.checkChange(existing, dateMs, nowMs);
+      if (isStamped) {
+        List<RequestStamp> stamps = ChangeStamps.addStamp(existing, request, nowMs);
+        updated = updated.toBuilder().clearChangeStamps().addAllChangeStamps(stamps).build();
+      }
       if (QueueTags.countBytes(updated.getTagsList())
           > QueueTags.countBytes(existing.getTagsList())) {
         store.checkGrowth(existing, updated);
@@ -222,6 +229,7 @@ final class QueueCatalog {
                 queue.toBuilder()
                     .clearTags()
                     .clearMoveTasks()
+                    .clearChangeStamps()
                     .setChangedAtMs(loop.getWallClockMs())));
   }
 
