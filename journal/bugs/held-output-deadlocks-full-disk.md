@@ -25,7 +25,7 @@ the minimum drain rate, because a deleted row frees space only after compaction.
 **The third fix is incomplete.** A model tester gave each of two shards 40,000 outputs of 200 bytes for the other. They stopped at 15,025 and 17,023 until another queue was purged.
 A stored message is charged 128 bytes and twice its key beyond its content, but the outbox's credit counts only content, so each exchanged message uses part of the 2 MiB.
 In one of those runs, the free space fell from 13 MiB to under 0.5 MiB for 20 s.
-`BlockedSmallOutputsTest.twoShardsExchange40000SmallOutputs` is expected to fail.
+`BlockedSmallOutputsTest.twoShardsExchange40000SmallOutputs` is expected to fail, without the space of the fourth fix.
 
 **Rejected attempt.** A further credit of 128 bytes per outbox record passes that test. It was run on two brokers with one replica and tmpfs volumes of about 550 MiB, of which about 31 MiB were free.
 Other files took whatever became free beyond 5 MiB more. Each cell is one run, with the least free space of either volume.
@@ -39,7 +39,11 @@ Other files took whatever became free beyond 5 MiB more. Each cell is one run, w
 The credit ends the deadlock, but nothing ties it to the space that is really free, and the minimum kept falling during the exchange. It was not kept.
 The last row shows that the existing limits do not always prevent `ENOSPC` either. A safe credit must stop at a lower level of the reserve, which replicas do not report.
 
-**What remains.** Commits still block each other if their destinations' outboxes are too small for that, as when the sources are other shards, and no fixed allowance can prevent it. Let shard X have the held outputs
+**Fourth fix.** Replicas now report such a level. While every voter has five sixteenths of its reserve, a shard's blocked queues store decided outputs at 512 KB/s, whatever its outbox holds.
+That is up to 512 MiB with the default reserve, and leaves a sixteenth for followers that have missed entries. The frame has no spare bit that release 0.5.0 accepts, so a broker above that level reports a drain rate of
+513 instead of 512 bytes per millisecond. A voter of 0.5.0 thus counts as below it. This was not run on real volumes.
+
+**What remains.** Commits still block each other once that space is used too, and no fixed allowance can prevent it. Let shard X have the held outputs
 A1 to An in one key, and Y have B1 to Bn, each with a further output for the other shard's key. Order within a key lets X deliver B1's output only
 after An is complete, and Y deliver A1's only after Bn is. So one shard must store all n outputs before it can free any, however large they are.
 Storing decided outputs without a limit [filled volumes beyond recovery](../full-disk.md). Nothing is lost, and the commits complete when space is freed.
@@ -52,4 +56,4 @@ During a deferral, each commit with several destinations takes its own round tri
 **Tests.** In `DeferredTransferTest`: `dividedCommitIsCompletedButTheNextOneIsDeferred` and `heldOutputsOfTwoSourcesDoNotDeferEachOther`.
 For the second fix: `outputsBehindHeldOnesOfTwoSourcesDoNotDeferEachOther` and `newLeadersCompleteCommitsWhoseOutputsAreBehindHeldOnes`.
 For the third: `outputsBehindHeldOnesExceedTheAllowanceOfBlockedQueues` and `BlockedQueueTest`, whose
-`destinationsWithoutAnOutboxStoreTheOutputsBehindHeldOnes` is expected to fail.
+`destinationsWithoutAnOutboxStoreTheOutputsBehindHeldOnes` is expected to fail. For the fourth: the two tests `*WhileTheirVotersHaveSpace`, and `BlockedOutputSpaceTest`.

@@ -19,3 +19,16 @@ Key rows count towards the pace of a full disk, and admission for a split stops 
 
 **Tests.** In `TailTest`: `expiryNeverHasKeyRowsForMoreThanAFewPagesOfTheTail`, `messageWithAShortTtlGivesEarlierOnesNoKeyRowsWhileTheDiskIsFull`,
 `stepOfARedriveAdmitsOnlyTheMessagesThatItMoves` and `redriveOfATailMovesNoMessageThatReturnsAfterASplit`.
+
+## Why the limit needs a new format
+
+At feature level 5, a partition records only a cursor and a count, and a list's rows cannot be changed or deleted in its middle. A leader of release 0.5.0 admits every row after the cursor.
+
+| Option | Fault |
+|---|---|
+| Remove the message in place, and record its position in a new field | That leader ignores the field and expires the message again: a second dead letter, and a wrong count. |
+| Append the earlier messages to the tail again | Between two batches, a key's older messages are behind its newer ones, which a new leader would deliver first. |
+| Keep messages with their own TTL out of tails | An append reads nothing, so it cannot know whether an earlier message of the key waits. |
+| Leave the message until it reaches the front | Its dead letter and its count could be late without a bound. |
+
+The first is right once a feature level excludes such leaders. None was built.

@@ -63,6 +63,10 @@ abstract class BlockedQueueFixture extends PreparedCommitFixture {
         };
   }
 
+  void setSpaceForBlockedOutputs(boolean hasSpace) {
+    cluster.shards.forEach(shard -> shard.store.setSpaceForBlockedOutputs(hasSpace));
+  }
+
   void consumeOutputs(List<Integer> queueIds, int durationMs) {
     List<TestWorker> consumers =
         queueIds.stream().map(queueId -> cluster.subscribeWorker(queueId, 10)).toList();

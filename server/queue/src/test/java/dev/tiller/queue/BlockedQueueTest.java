@@ -49,6 +49,24 @@ class BlockedQueueTest extends BlockedQueueFixture {
   }
 
   @Test
+  void destinationsStoreBlockedOutputsAtTheDrainRateWhileTheirVotersHaveSpace() {
+    List<Integer> outputQueueIds = decideCommitsOnSeparateShards();
+    setSpaceForBlockedOutputs(true);
+    consumeOutputs(outputQueueIds, 5000);
+    long rowCount = countOutboxRows();
+    assertThat(rowCount).isBetween(1L, 2L * (COMMIT_COUNT - MAX_STORED_COUNT) - 1);
+
+    setSpaceForBlockedOutputs(false);
+    consumeOutputs(outputQueueIds, 5000);
+    assertThat(countOutboxRows()).isEqualTo(rowCount);
+
+    setSpaceForBlockedOutputs(true);
+    consumeOutputs(outputQueueIds, 15_000);
+    assertThat(countOutboxRows()).isZero();
+    assertThat(cluster.shards).allMatch(shard -> shard.countRows(Tables.MESSAGE) == 0);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "One destination must store all outputs of a source before any can be consumed",
       withExceptions = AssertionFailedError.class)

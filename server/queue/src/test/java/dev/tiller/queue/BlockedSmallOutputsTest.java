@@ -25,6 +25,13 @@ class BlockedSmallOutputsTest extends BlockedQueueFixture {
   }
 
   @Test
+  void twoShardsExchange40000SmallOutputsWhileTheirVotersHaveSpace() {
+    setSpaceForBlockedOutputs(true);
+
+    exchangeSmallOutputs(400);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "The outbox's credit omits the overhead that each stored message is charged",
       withExceptions = AssertionFailedError.class)

@@ -8,6 +8,7 @@ import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.replication.rows.PageScan;
+import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
@@ -305,6 +306,11 @@ final class LeaderRowStore extends AbstractRowStore {
   @Override
   public long getDrainBytesPerMs() {
     return DrainLimits.selectLowerLimit(peerDrainBytesPerMs, host.getShardDrainBytesPerMs());
+  }
+
+  @Override
+  public boolean hasSpaceForBlockedOutputs() {
+    return DiskMonitor.permitsBlockedOutputs(getDrainBytesPerMs());
   }
 
   @Override

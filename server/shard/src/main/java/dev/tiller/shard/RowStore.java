@@ -236,6 +236,14 @@ public interface RowStore {
   DiskReserve getDiskReserve();
 
   /**
+   * Returns whether every voter can spare some of an {@link DiskReserve#EXHAUSTED} reserve for
+   * outputs without which a queue cannot be consumed.
+   */
+  default boolean hasSpaceForBlockedOutputs() {
+    return false;
+  }
+
+  /**
    * Returns the message bytes per millisecond that the shard may deliver while a voter's disk is
    * full, or 0 if none is.
    */

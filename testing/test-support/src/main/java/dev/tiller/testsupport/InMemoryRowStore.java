@@ -61,6 +61,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private double writeDelayMs;
   private long drainBytesPerMs;
   private DiskReserve diskReserve = DiskReserve.SUFFICIENT;
+  private boolean hasSpaceForBlockedOutputs;
   private boolean stopped;
 
   /** Creates a store that commits each batch to {@code committedRows} right after sealing it. */
@@ -280,6 +281,15 @@ public final class InMemoryRowStore extends AbstractRowStore {
   @Override
   public DiskReserve getDiskReserve() {
     return diskReserve;
+  }
+
+  @Override
+  public boolean hasSpaceForBlockedOutputs() {
+    return hasSpaceForBlockedOutputs;
+  }
+
+  public void setSpaceForBlockedOutputs(boolean hasSpace) {
+    hasSpaceForBlockedOutputs = hasSpace;
   }
 
   /** Also reports a full disk, unless {@code diskReserve} is sufficient. */

@@ -81,6 +81,12 @@ public final class GrowthLimiter {
    */
   private long outboxCreditBytes;
 
+  /**
+   * The limit of {@link #shardBlockedBytes} for decided outputs, while the voters have space for
+   * them. It stays one tick ahead, because their reports lag.
+   */
+  private long pacedBlockedBytes;
+
   /** Creates a limiter for which no queue has grown. */
   public GrowthLimiter(
       RowStore store,
@@ -233,10 +239,14 @@ public final class GrowthLimiter {
       long routeKey = record.message().routeKey();
       int queueId = RouteKeys.getQueueId(routeKey);
       return isOutOfSpace(routeKey, sourceStartKey)
-          && !(shardBlockedBytes < BLOCKED_ALLOWANCE_BYTES + outboxCreditBytes
-              && isQueueBlocked(queueId))
+          && !(canStoreBlockedOutputs() && isQueueBlocked(queueId))
           && !heldGrowth.containsHold(queueId, hold.setPosition(record.holdPosition()).build());
     };
+  }
+
+  private boolean canStoreBlockedOutputs() {
+    return shardBlockedBytes < BLOCKED_ALLOWANCE_BYTES + outboxCreditBytes
+        || (shardBlockedBytes < pacedBlockedBytes && store.hasSpaceForBlockedOutputs());
   }
 
   /** Restores the allowance of a queue whose messages are being deleted. */
@@ -287,7 +297,7 @@ public final class GrowthLimiter {
     }
   }
 
-  /** Forgets all growth if the reserve has recovered, and updates the outbox's credit. */
+  /** Forgets all growth if the reserve has recovered, and updates the limits of blocked queues. */
   public void onTick(long tickMs) {
     if (!store.isDiskReserveLow()) {
       growthBytesByQueue.clear();
@@ -302,6 +312,11 @@ public final class GrowthLimiter {
         Math.min(
             peakOutboxBytes - outbox.getContentBytes(),
             outboxCreditBytes + OUTBOX_CREDIT_BYTES_PER_MS * tickMs);
+    pacedBlockedBytes =
+        Math.min(
+                shardBlockedBytes,
+                Math.max(pacedBlockedBytes, BLOCKED_ALLOWANCE_BYTES + outboxCreditBytes))
+            + OUTBOX_CREDIT_BYTES_PER_MS * tickMs;
     heldGrowth.removeReleasedHolds();
   }
 

@@ -41,6 +41,9 @@ public final class DiskMonitor {
   /** A drain never stops, because only commits create space to reclaim. */
   private static final long MIN_DRAIN_BYTES_PER_MS = 512;
 
+  /** The lowest rate of a volume with {@linkplain #permitsBlockedOutputs space for outputs}. */
+  private static final long MIN_PERMITTING_BYTES_PER_MS = MIN_DRAIN_BYTES_PER_MS + 1;
+
   /** A smaller range is left to background compaction. */
   private static final long MIN_RECLAIMED_BYTES = 16 << 20;
 
@@ -61,6 +64,7 @@ public final class DiskMonitor {
   private volatile long freeBytes;
   private volatile long capacityBytes;
   private volatile boolean isFull;
+  private volatile boolean hasFailedWrite;
   private volatile DiskReserve reserve = DiskReserve.SUFFICIENT;
 
   /** The available space if {@code admittedBytes} were 0. */
@@ -68,7 +72,6 @@ public final class DiskMonitor {
 
   // Guarded by this object's monitor.
   private long lastMeasuredAdmittedBytes;
-  private boolean hasFailedWrite;
 
   /**
    * Takes the first measurement, which blocks.
@@ -134,7 +137,19 @@ public final class DiskMonitor {
   public long computeDrainBytesPerMs(int shardCount) {
     long headroomBytes =
         Math.min(getAvailableBytes(), reserveBytes) - scaleToCapacity(reserveBytes) / 2;
-    return Math.max(MIN_DRAIN_BYTES_PER_MS, headroomBytes / DRAIN_HORIZON_MS / shardCount);
+    boolean hasSpace =
+        !hasFailedWrite && getAvailableBytes() >= scaleToCapacity(reserveBytes) / 16 * 5;
+    return Math.max(
+        hasSpace ? MIN_PERMITTING_BYTES_PER_MS : MIN_DRAIN_BYTES_PER_MS,
+        headroomBytes / DRAIN_HORIZON_MS / shardCount);
+  }
+
+  /**
+   * Returns whether a volume with this drain rate, or 0, has five sixteenths of its reserve left.
+   * The rate carries that to other brokers: every release reports the minimum below that level.
+   */
+  public static boolean permitsBlockedOutputs(long drainBytesPerMs) {
+    return drainBytesPerMs == 0 || drainBytesPerMs >= MIN_PERMITTING_BYTES_PER_MS;
   }
 
   /**
