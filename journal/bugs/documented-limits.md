@@ -9,6 +9,8 @@ Only the tests were built. The fixes below were assessed by reading the code.
 |---|---|
 | Brokers that start from copies of several disks look healthy without the later messages. | Take a run that stops when the copies are made, and one that continues and is then replaced by the copies. Both start from the same bytes, and the first must serve. Only a client or another shard can show the difference, and such evidence stops the shard. |
 | A vouch for a rolled-back disk loses messages. | The vouch exists for the case in which no other replica can check that disk. |
+| A lost receive reply uses an attempt. | The shard sees what it would after a crash of the handler. A confirmation before the handler only moves the gap: if the worker waits for its reply, that reply can be lost, and if not, a message that crashes the worker at once is never counted. It would also add a round trip and a flush to each delivery, and SQS has no such request. |
+| Over raw HTTP, another message under a stored sequence counts as a duplicate. | Any stored sequence may be repeated, also after its message is gone, so telling the two apart takes a digest of every message for as long as its producer exists. A digest of only the last batch would catch the reuse after a refusal. But every send would hash and log it, and a caller that renders a repeat with a new timestamp would be refused. The clients never reuse a sequence. |
 | An emptied broker without `cluster-id` joins another cluster that lists its address (`OutdatedSeedTest`). | With its own seeds down, it sees exactly what a member of the other cluster with a replaced disk sees, and that one must join. The setting is the missing information. |
 | A restore makes revoked tokens valid again. | The backup is the same whether or not a token is revoked later. Refusing all restored tokens until an operator confirms them would need a new command. |
 | A cut-off broker gives a revoked token routes and SQS settings. | See `revocation-and-cut-off-brokers.md`. A send over SQS needs those settings as any send needs a route. It has no test that is expected to fail, since the fix would break `CutOffBrokerScenarioTest`. |
@@ -17,9 +19,7 @@ Only the tests were built. The fixes below were assessed by reading the code.
 
 | Limit | What it needs |
 |---|---|
-| A lost receive reply uses an attempt. | The shard sees what it would after a crash of the handler. Every client would have to confirm each delivery before its handler starts, at one more round trip and flush, and SQS has no such request. |
 | An output that was in an outbox gets a new ID after a restore. | The destination numbers a message on arrival, and purges rely on that order. The ID would have to be a second number from the source, stored with every transferred message. Messages that 0.3 delayed have no number at all. |
-| Over raw HTTP, another message under a stored sequence counts as a duplicate. | A digest of every stored sequence that may be repeated, on the path of each send. A digest of only the last batch would miss older ones. The clients never reuse a sequence. |
 | A single broker trusts a damaged record header if the damage has the checksum of one later bit (`BatchSalvageTest`). | A checksum of each header, which changes the log's format. Distrusting every such record instead would stop a broker after one flipped bit in an entry that it no longer needs, which is far more likely. |
 | Nothing notices a replica that has silently lost rows, as under 0.3. | Digests of all replicas at one log index. They must ignore whether a value is in the log or the store, and two replicas that differ need a third to decide. |
 | `/safe-to-stop` reserves nothing. | A reservation in the controller, with a release and a timeout. Monitors poll the probe, so it cannot be the request that reserves. |

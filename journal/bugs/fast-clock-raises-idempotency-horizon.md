@@ -17,4 +17,7 @@ number. Gaps count only while the horizon is in the future, so nothing changes w
 **Cost.** Two or more bytes per record. The fields wait for feature level 5, and records from before then leave no gap. When the true time reaches the false one, sends are refused for about as long
 as the clocks were wrong: those records are gone, so a first send cannot be told from a repeat.
 
+**Why that rest has no fix.** To a shard, clocks that are ahead for a whole window look like correct ones after an outage, in which it must trim the records. Once the true time arrives, a repeat of a trimmed send and
+a first send differ only in a key that it no longer has. Storing both would break the promise for the repeat, so it refuses both, which loses nothing.
+
 **Test.** `IdempotentSendTest.horizonOfClocksThatWereAheadRefusesOnlyTheTrimmedTimes`.
