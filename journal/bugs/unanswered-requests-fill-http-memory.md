@@ -28,8 +28,11 @@ when 70 workers repeated their batches every 0.2 s and the gateway's thread lagg
 **Cost.** Under pressure, up to two small requests per second, token and healthy shard, and one round trip for the first operation. Of 30 workers' concurrent batches
 of 1,000 renewals on a healthy shard, 15 of 2,432 got `OVERLOADED`, against 0 of 2,073.
 
-**What remains.** A lookup outlives a request that ends early, and no pool counts it. So no request ends early while its client has over 4,096 unanswered lookups, and those requests
-can still fill the pool: `ProxyPressureTest.commitsFailEarlyWith5000UnansweredLookups` is expected to fail. Requests sent before a probe fails keep their memory until their attempt ends.
+**Over 4,096 lookups.** A lookup outlives a request that ends early, and no pool counts it. So at first no request ended early while its client had over 4,096 unanswered lookups, and those requests
+filled the pool. Beyond that number, a request without memory for retries now asks only for the broker's cache (`LookupQueue.cache_only`), and gets `UNAVAILABLE` for a name that it lacks. The earlier requests can then always end.
+A broker of release 0.5.0 ignores the field and lets the lookup wait. The test is `ProxyPressureTest.commitsFailEarlyWith5000UnansweredLookups`; this was not run on real brokers.
+
+**What remains.** Requests sent before a probe fails keep their memory until their attempt ends.
 
 **Tests.** `ProxyPressureTest`, `BatchMemoryTest`. Its `manyUnavailableDestinationsLeaveRoomForAnother` replaces a test of the quotas alone, which gave them no way to tell the healthy shard.
 

@@ -157,17 +157,20 @@ class ProxyPressureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No budget would count the lookups that outlive these commits",
-      withExceptions = AssertionFailedError.class)
   void commitsFailEarlyWith5000UnansweredLookups() {
     cluster.manualLookups = true;
     var commits =
         IntStream.range(0, 5000).mapToObj(index -> startCommit(index, 0, "q" + index)).toList();
-    assertThat(cluster.takeCalls(LOOKUP_QUEUE)).isNotEmpty();
+    assertThat(cluster.takeCalls(LOOKUP_QUEUE)).hasSize(4096);
     cluster.loop.advanceMs(UNRESERVED_WAIT_MS);
 
-    assertThat(cluster.getErrorCode(commits.get(0))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(commits).allMatch(commit -> cluster.getErrorCode(commit) == ErrorCode.UNAVAILABLE);
+    assertThat(budget.acquiredSets).isEmpty();
+
+    var known = startCommit(QUEUE_A, 0, "b");
+    answerProbe(cluster.takeCall(RENEW));
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+    assertThat(known).isCompleted();
   }
 
   /** Leaves a probe unanswered until the connection has been pinged, and lets it expire. */

@@ -244,9 +244,11 @@ final class ScriptedCluster {
   }
 
   private void answerLookup(Call call, Integer queueId) {
-    if (manualLookups) {
+    boolean isCacheOnly = call.getRequest().getLookupQueue().getCacheOnly();
+    if (manualLookups && !isCacheOnly) {
       calls.add(call);
     } else if (controllerDown
+        && !isCacheOnly
         && (queueId == null || call.getRequest().getLookupQueue().getVerify())) {
       call.fail(FailureCode.UNAVAILABLE, "the controller has no leader");
     } else if (queueId == null) {

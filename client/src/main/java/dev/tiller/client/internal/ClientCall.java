@@ -390,6 +390,10 @@ public final class ClientCall<T> implements Resource {
             "the client was closed before the response arrived"));
   }
 
+  boolean needsVerifiedNames() {
+    return namesVerified;
+  }
+
   QueueDirectory.Lookup lookUpName(String name) {
     QueueDirectory queues = context.getQueues();
     return namesVerified ? queues.verifyName(name) : queues.refreshName(name);

@@ -20,7 +20,10 @@ import java.util.function.Consumer;
 final class LookupAdmission {
   private record Registration(String name, Lookup lookup, Consumer<Lookup> listener) {}
 
-  /** A lookup that outlives its operations counts for no budget. */
+  /**
+   * A lookup that outlives its operations counts for no budget. Beyond this many unfinished ones,
+   * an operation without memory for retries therefore starts none that waits for the controller.
+   */
   private static final int MAX_DETACHED_LOOKUP_COUNT = 4096;
 
   private final ClientContext context;
@@ -43,7 +46,23 @@ final class LookupAdmission {
 
   /** Looks up at least one name, or fails the operation. */
   void startLookups(Set<String> names) {
+    boolean isCacheOnly =
+        context.getQueues().getUnfinishedLookupCount() + names.size() > MAX_DETACHED_LOOKUP_COUNT
+            && !budget.tryReserveRetryMemory();
+    if (isCacheOnly && operation.needsVerifiedNames()) {
+      operation.failWithoutRetryMemory("too many lookups wait for the controller");
+      return;
+    }
     if (!tryAcquireQuotas(names)) {
+      return;
+    }
+    if (isCacheOnly) {
+      for (String name : names) {
+        context
+            .getQueues()
+            .lookUpCachedName(name)
+            .whenFinished(lookup -> finishLookup(name, lookup));
+      }
       return;
     }
     UnreservedWaitTimer timer =
@@ -57,8 +76,7 @@ final class LookupAdmission {
             if (++finishedCount == names.size()) {
               timer.cancel();
             }
-            budget.releaseDestinations(createQuotaKey(name));
-            onFinished.accept(name, finished);
+            finishLookup(name, finished);
           };
       Lookup lookup = operation.lookUpName(name);
       registrations.add(new Registration(name, lookup, listener));
@@ -67,6 +85,11 @@ final class LookupAdmission {
     if (context.getQueues().getMaxLookupAgeMs() > ResponseBudget.UNRESERVED_WAIT_MS) {
       sendBarrier(timer);
     }
+  }
+
+  private void finishLookup(String name, Lookup lookup) {
+    budget.releaseDestinations(createQuotaKey(name));
+    onFinished.accept(name, lookup);
   }
 
   /** A broker answers the lookups of known names before a later request for routing. */
@@ -102,8 +125,7 @@ final class LookupAdmission {
   }
 
   private void requireRetryMemory() {
-    if (!budget.tryReserveRetryMemory()
-        && context.getQueues().getUnfinishedLookupCount() <= MAX_DETACHED_LOOKUP_COUNT) {
+    if (!budget.tryReserveRetryMemory()) {
       for (Registration registration : registrations) {
         if (!registration.lookup().isFinished()) {
           registration.lookup().removeListener(registration.listener());

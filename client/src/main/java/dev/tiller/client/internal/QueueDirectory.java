@@ -2,6 +2,7 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Topics;
 import dev.tiller.protocol.routing.ShardRouter;
@@ -297,6 +298,32 @@ public final class QueueDirectory {
   /** Drops a cached ID, because its queue was or may have been deleted. */
   public void invalidateName(String name) {
     resolvedLookups.remove(name);
+  }
+
+  /**
+   * Asks a broker for a valid name, without a wait for the controller. A name that its cache lacks
+   * gets {@code UNAVAILABLE}.
+   */
+  Lookup lookUpCachedName(String name) {
+    Lookup lookup = new Lookup(false);
+    lookup.startTimeMs = loop.getMonotonicMs();
+    router.callAnyBroker(
+        Request.newBuilder()
+            .setLookupQueue(LookupQueue.newBuilder().setName(name).setCacheOnly(true)),
+        timeoutMs,
+        (response, earlierOutcomeUnknown) ->
+            finishLookup(
+                name,
+                lookup,
+                response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND
+                    ? createUnknownNameResponse(name)
+                    : response));
+    return lookup;
+  }
+
+  private static Response createUnknownNameResponse(String name) {
+    String text = "too many lookups wait for the controller to add one for queue \"" + name + "\"";
+    return Response.newBuilder().setFailure(Failures.create(FailureCode.UNAVAILABLE, text)).build();
   }
 
   private Lookup startLookup(String name, boolean verified) {

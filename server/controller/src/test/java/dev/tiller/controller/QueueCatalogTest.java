@@ -72,6 +72,23 @@ class QueueCatalogTest {
   }
 
   @Test
+  void cacheOnlyLookupAnswersAtOnceAndRefreshesTheCache() {
+    int queueId = cluster.createQueue("orders");
+    FakeBroker broker = cluster.getBroker(2);
+    Request.Builder request =
+        Request.newBuilder()
+            .setLookupQueue(LookupQueue.newBuilder().setName("orders").setCacheOnly(true));
+
+    Response first = cluster.awaitResponse(cluster.startCall(broker, request, TestPrincipal.ADMIN));
+    cluster.loop.runUntilIdle();
+    Response second =
+        cluster.awaitResponse(cluster.startCall(broker, request, TestPrincipal.ADMIN));
+
+    assertThat(first.getFailure().getCode()).isEqualTo(FailureCode.QUEUE_NOT_FOUND);
+    assertThat(second.getQueue().getQueueId()).isEqualTo(queueId);
+  }
+
+  @Test
   void catalogMissRefreshesTheCacheWithoutAHeartbeat() {
     int queueId = cluster.createQueue("orders");
     Catalog catalog = cluster.getBroker(2).agent.getCatalog();

@@ -105,6 +105,9 @@ final class AgentRequestHandler {
     RequestChecks.requireAnyRight(call.getPrincipal(), name);
     if (!request.getVerify() && context.metadata().findDestinationByName(name) != null) {
       answerLookup(call, request, null);
+    } else if (request.getCacheOnly() && !request.getVerify()) {
+      synchronizer.requestRefresh();
+      answerLookup(call, request, null);
     } else {
       synchronizer.refreshFromController(failure -> answerLookup(call, request, failure));
     }
