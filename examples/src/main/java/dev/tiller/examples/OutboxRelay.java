@@ -20,8 +20,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
@@ -29,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,11 @@ public final class OutboxRelay {
   private static final long POLL_INTERVAL_MS = 100;
   private static final long RETRY_DELAY_MS = 1000;
   private static final long STOPPED_LOG_INTERVAL_MS = 60_000;
+
+  /** A queue at its {@code max_depth} holds back the others for this long. */
+  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration POSTPONEMENT = Duration.ofSeconds(10);
   private static final Set<ErrorCode> ROW_REFUSALS =
       Set.of(
           ErrorCode.QUEUE_NOT_FOUND,
@@ -164,8 +172,9 @@ public final class OutboxRelay {
         SELECT * FROM outbox_counter WHERE xmin::text = ? AND last_sequence = ? FOR UPDATE
       ), candidates AS (
         SELECT id, origin, octet_length(body) AS byte_count FROM outbox
-        WHERE EXISTS (SELECT FROM locked) AND sequence IS NULL AND NOT EXISTS (
-          SELECT FROM outbox_held held WHERE held.queue = outbox.queue AND held.key = outbox.key)
+        WHERE EXISTS (SELECT FROM locked) AND sequence IS NULL AND queue <> ALL (?::text[])
+          AND NOT EXISTS (
+            SELECT FROM outbox_held held WHERE held.queue = outbox.queue AND held.key = outbox.key)
         ORDER BY id LIMIT 100 FOR UPDATE
       ), batch AS (
         SELECT * FROM (
@@ -214,8 +223,25 @@ public final class OutboxRelay {
       FROM held WHERE outbox.id = held.id
       """;
 
-  private record PendingRow(
-      long sequence, boolean isNotice, CompletableFuture<SendReceipt> receipt) {}
+  /**
+   * Takes back the sequences from a refused row on. The epoch must then end, so that a database
+   * that is restored to the earlier numbering lacks the epoch of any later send.
+   */
+  private static final String UNNUMBER_ROWS =
+      """
+      WITH counter AS (
+        UPDATE outbox_counter SET last_sequence = ? WHERE xmin::text = ? RETURNING last_sequence
+      )
+      UPDATE outbox SET sequence = NULL FROM counter
+      WHERE sequence > last_sequence AND origin = (SELECT get_outbox_origin())
+      """;
+
+  /** {@code result} sends the row, unless it has been sent in a batch. */
+  private record PendingRow(long sequence, String queue, Supplier<CompletableFuture<?>> result) {
+    boolean isNotice() {
+      return queue.equals(NOTICE_QUEUE);
+    }
+  }
 
   private final TillerClient client;
   private final Connection database;
@@ -226,6 +252,12 @@ public final class OutboxRelay {
 
   /** The {@code xmin} of the relay's last write to the counter. */
   private String counterVersion = "";
+
+  /** The full queues, each with the {@link System#nanoTime} until which its rows are skipped. */
+  private final Map<String, Long> retryNanosByQueue = new HashMap<>();
+
+  /** The numbered rows are sent one at a time, since a batch's refusal does not name its cause. */
+  private boolean sendsSingly;
 
   private OutboxRelay(
       TillerClient client, Connection database, UUID relayId, Set<Long> checkedEpochs) {
@@ -370,7 +402,8 @@ public final class OutboxRelay {
       }
       for (PendingRow row : rows) {
         try {
-          savedSequence = awaitResult(row.receipt()).sequence();
+          awaitResult(row.result().get());
+          savedSequence = row.sequence();
         } catch (TillerException failure) {
           handleFailure(producer, row, failure);
           return;
@@ -378,8 +411,12 @@ public final class OutboxRelay {
       }
       if (!rows.isEmpty()) {
         executeSql(DELETE_SAVED_ROWS, savedSequence, counterVersion);
+        sendsSingly = false;
       }
-      List<String> lastSequence = updateCounter(NUMBER_ROWS, counterVersion, savedSequence);
+      sendsSingly |= retryNanosByQueue.values().removeIf(nanos -> System.nanoTime() - nanos >= 0);
+      String[] fullQueues = retryNanosByQueue.keySet().toArray(String[]::new);
+      List<String> lastSequence =
+          updateCounter(NUMBER_ROWS, counterVersion, savedSequence, fullQueues);
       if (lastSequence.isEmpty()) {
         LOGGER.warning("Ending epoch " + producer.getEpoch() + " after a takeover or a restore");
         Thread.sleep(POLL_INTERVAL_MS);
@@ -402,17 +439,32 @@ public final class OutboxRelay {
         }
         long sequence = rows.getLong("sequence");
         String queue = rows.getString("queue");
-        CompletableFuture<SendReceipt> receipt =
-            queue == null
-                ? CompletableFuture.failedFuture(
-                    new TillerException(
-                        ErrorCode.TOO_LARGE, "the queue, key or body exceeds its limit"))
-                : producer.send(
-                    sequence, Message.of(queue, rows.getString("key"), rows.getBytes("body")));
-        pendingRows.add(new PendingRow(sequence, NOTICE_QUEUE.equals(queue), receipt));
+        if (queue == null) {
+          TillerException refusal =
+              new TillerException(ErrorCode.TOO_LARGE, "the queue, key or body exceeds its limit");
+          pendingRows.add(
+              new PendingRow(sequence, "", () -> CompletableFuture.failedFuture(refusal)));
+        } else {
+          Message message = Message.of(queue, rows.getString("key"), rows.getBytes("body"));
+          pendingRows.add(
+              new PendingRow(sequence, queue, prepareSend(producer, sequence, message)));
+        }
       }
     }
     return pendingRows;
+  }
+
+  /** Unlike a producer, the low-level client reports a queue at its {@code max_depth} at once. */
+  private Supplier<CompletableFuture<?>> prepareSend(
+      NamedProducer producer, long sequence, Message message) {
+    if (sendsSingly) {
+      return () ->
+          client
+              .getLowLevelClient()
+              .send(producer.getName(), producer.getEpoch(), sequence, List.of(message));
+    }
+    CompletableFuture<SendReceipt> receipt = producer.send(sequence, message);
+    return () -> receipt;
   }
 
   /** Renews the lease until {@code result} completes, and throws its {@link TillerException}. */
@@ -434,7 +486,14 @@ public final class OutboxRelay {
 
   private void handleFailure(NamedProducer producer, PendingRow row, TillerException failure)
       throws SQLException {
-    if (row.isNotice() && failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
+    if (failure.getCode() == ErrorCode.OVERLOADED) {
+      if (sendsSingly) {
+        LOGGER.warning("Postponing a queue's rows after " + failure);
+        executeSql(UNNUMBER_ROWS, row.sequence() - 1, counterVersion);
+        retryNanosByQueue.put(row.queue(), System.nanoTime() + POSTPONEMENT.toNanos());
+      }
+      sendsSingly = true;
+    } else if (row.isNotice() && failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
       client.getAdminClient().putQueue(NOTICE_QUEUE, QueueOptions.DEFAULT).join();
     } else if (row.isNotice() || !ROW_REFUSALS.contains(failure.getCode())) {
       throw failure;
@@ -500,7 +559,9 @@ public final class OutboxRelay {
 
   private static TillerClient connectClient(String bootstrap) {
     ClientBuilder builder =
-        TillerClient.builder(bootstrap).token(System.getenv().getOrDefault("TILLER_TOKEN", ""));
+        TillerClient.builder(bootstrap)
+            .sendTimeout(SEND_TIMEOUT)
+            .token(System.getenv().getOrDefault("TILLER_TOKEN", ""));
     String caFile = System.getenv().getOrDefault("TILLER_TLS_CA", "");
     return (caFile.isEmpty() ? builder : builder.tlsCaFile(Path.of(caFile))).build();
   }

@@ -256,6 +256,30 @@ class OutboxRelayTest extends OutboxFixture {
   }
 
   @Test
+  void rowsOfAQueueAtItsMaxDepthWaitWhileOthersArrive() throws SQLException {
+    admin.createQueue("full", QueueOptions.DEFAULT.withMaxDepth(1)).join();
+    broker.getClient().openProducer().send("full", "other-key", new byte[0]).join();
+    insertRows(QUEUE, 1, 2);
+    insertRows("full", 1, 2);
+    insertRows(QUEUE, 3, 4);
+    insertRows("full", 3, 3);
+    startRelay();
+
+    // The first batch lasts for the relay's send timeout.
+    await()
+        .atMost(Duration.ofMinutes(3))
+        .until(() -> postgres.queryNumber("SELECT count(*) FROM outbox") == 3);
+    insertRows(QUEUE, 5, 5);
+    awaitOutboxSize(3);
+    assertStoredRows(QUEUE, 5);
+
+    admin.updateQueue("full", QueueOptions.DEFAULT.withMaxDepth(0)).join();
+    awaitOutboxSize(0);
+    assertStoredRows("full", 3);
+    assertThat(countHeldRows()).isZero();
+  }
+
+  @Test
   void deletedProducerNameStopsTheRelayUntilItIsReset() throws SQLException {
     startRelay();
     insertRows(QUEUE, 1, 10);
