@@ -2,6 +2,7 @@ package dev.tiller.cli.queue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.cli.queue.QueueWriteOrder.Expiry;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
@@ -13,7 +14,9 @@ import dev.tiller.client.admin.TopicAdmin;
 import dev.tiller.client.admin.TopicInfo;
 import dev.tiller.gateway.json.JsonOutput;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -108,12 +111,44 @@ final class CatalogPlan {
                 checkQueueKnown(target, "queue \"" + name + "\"");
               }
             });
-    for (QueueWriteOrder.Write write : QueueWriteOrder.orderWrites(file.queues(), current)) {
+    for (QueueWriteOrder.Write write :
+        QueueWriteOrder.orderWrites(file.queues(), readChains(current))) {
       boolean isNew = existingQueues.add(write.queue());
       QueueInfo queue = current.get(write.queue());
       addQueueStep(
           write.queue(), queue == null && !isNew ? QueueOptions.DEFAULT : queue, write.options());
     }
+  }
+
+  /** Adds the queues outside the file through which the dead letters of its queues can pass. */
+  private Map<String, Expiry> readChains(Map<String, QueueInfo> fileQueues) {
+    Map<String, Expiry> queues = new LinkedHashMap<>();
+    fileQueues.forEach((name, queue) -> queues.put(name, toExpiry(queue)));
+    Deque<String> targets = new ArrayDeque<>();
+    queues.values().forEach(queue -> targets.add(queue.deadLetterQueue()));
+    file.queues()
+        .values()
+        .forEach(options -> targets.add(Expiry.NONE.withOptions(options).deadLetterQueue()));
+    Set<String> visitedQueues = new HashSet<>(file.queues().keySet());
+    while (!targets.isEmpty()) {
+      String name = targets.remove();
+      QueueInfo queue = !name.isEmpty() && visitedQueues.add(name) ? findVisibleQueue(name) : null;
+      if (queue != null) {
+        queues.put(name, toExpiry(queue));
+        targets.add(toExpiry(queue).deadLetterQueue());
+      }
+    }
+    return queues;
+  }
+
+  private static Expiry toExpiry(QueueInfo queue) {
+    return new Expiry(queue.messageTtl(), Objects.requireNonNullElse(queue.deadLetterQueue(), ""));
+  }
+
+  /** A token needs no right to the queues that a chain reaches later. */
+  private @Nullable QueueInfo findVisibleQueue(String name) {
+    return findObject(
+        admin.getQueue(name), Set.of(ErrorCode.QUEUE_NOT_FOUND, ErrorCode.PERMISSION_DENIED));
   }
 
   private void addQueueStep(String name, @Nullable Record current, QueueOptions options) {
@@ -235,11 +270,16 @@ final class CatalogPlan {
   }
 
   private static <T> @Nullable T findObject(CompletableFuture<T> read) {
+    return findObject(read, Set.of(ErrorCode.QUEUE_NOT_FOUND));
+  }
+
+  private static <T> @Nullable T findObject(
+      CompletableFuture<T> read, Set<ErrorCode> absenceCodes) {
     try {
       return read.join();
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof TillerException refusal
-          && refusal.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
+          && absenceCodes.contains(refusal.getCode())) {
         return null;
       }
       throw exception;

@@ -193,6 +193,21 @@ class QueueApplyTest {
   }
 
   @Test
+  void orderFollowsAChainThroughAQueueOutsideTheFile() throws IOException {
+    applyCatalog(
+        """
+        {'queues': [{'name': 'far.a', 'dead_letter_queue': 'far.b'}, {'name': 'far.c', 'message_ttl_ms': '1s'},
+                    {'name': 'far.b', 'dead_letter_queue': 'far.c', 'message_ttl_ms': '1s'}]}
+        """);
+
+    Result result =
+        applyCatalog(
+            "{'queues': [{'name': 'far.a', 'message_ttl_ms': '1s'}, {'name': 'far.c', 'message_ttl_ms': 0}]}");
+
+    assertThat(result.output()).containsSubsequence("update queue far.c", "update queue far.a");
+  }
+
+  @Test
   void filterStaysIfOmittedAndIsNarrowedAfterNewSubscriptions() throws IOException {
     String template =
         "{'queues': [{'name': 'sub.a'}, {'name': 'sub.b'}],"
