@@ -141,7 +141,7 @@ final class RecoverySimulation {
     splitAt(getMiddleKey(TEMPORARY));
   }
 
-  private void splitAt(long routeKey) {
+  void splitAt(long routeKey) {
     for (ClusterStatus.Shard shard = findShard(routeKey);
         shard.startKey() != routeKey;
         shard = findShard(routeKey)) {
@@ -155,7 +155,7 @@ final class RecoverySimulation {
     return RouteKeys.ofHash(queueIds.get(queue), Integer.MIN_VALUE);
   }
 
-  private ClusterStatus.Shard findShard(long routeKey) {
+  ClusterStatus.Shard findShard(long routeKey) {
     return cluster.awaitSuccess(() -> cluster.getAdmin().getClusterStatus(true)).shards().stream()
         .filter(shard -> shard.startKey() <= routeKey && routeKey < shard.endKey())
         .findFirst()

@@ -77,6 +77,12 @@ public final class ReplicaReplacement implements AutoCloseable {
             .add(Records.toKeyRange(checkpoint.getRange()));
       }
       if (keptShardIds.contains(shardId)) {
+        if (checkpoint != null && checkpoint.getAncestorsCount() > 0) {
+          // A rebuilt ancestor starts at range version 0, so a snapshot would wait for its split.
+          batch.put(
+              MetadataKind.CHECKPOINT.createKey(shardId),
+              checkpoint.toBuilder().clearAncestors().build().toByteString());
+        }
         continue;
       }
       // The generation hides the old entries in the WAL. A tombstone would refuse the new group.
