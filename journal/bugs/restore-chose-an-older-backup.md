@@ -34,7 +34,8 @@ A model tester noticed that the first fix compared only the 33 highest IDs, and 
 It still loaded an older backup once the clock had passed that ID.
 
 **Fix.** All backups are compared. The objection had been that an attempt of a restore must answer within seconds, and a location can have thousands. The broker now remembers how far it has come:
-each attempt compares 32 more, and answers without a backup ID until none is left. Clients of every release then repeat the request, and name the ID from the first answer that has one.
+each attempt compares until its 3 s have passed, and answers without a backup ID until none is left. Clients of every release then repeat the request, and name the ID from the first answer that has one.
+A model tester also found that 32 comparisons per attempt were too many: with 200 ms per request to S3, every attempt timed out, and the restore failed however often it was repeated.
 
 | Option | Assessment |
 |---|---|
@@ -42,4 +43,4 @@ each attempt compares 32 more, and answers without a backup ID until none is lef
 | Count the IDs between two cut numbers | Failed and deleted backups leave gaps that hide an extra one. |
 | Refuse whenever there are more than 33 | Exact, but most restores of release 0.4's backups would need `--backup-id`, with correct clocks too. |
 
-**Tests.** `restoreNoticesManyIdsOutOfOrderAfterTheirTimeHasPassed`, `restoreLoadsTheLastOfManyBackupsOfThePreviousRelease`.
+**Tests.** `restoreNoticesManyIdsOutOfOrderAfterTheirTimeHasPassed`, `restoreLoadsTheLastOfManyBackupsOfThePreviousRelease`, both from a slow location.

@@ -33,7 +33,7 @@ public final class RestoreSource {
           .formatted(progress.clusterId(), progress.backupId());
     }
     if (progress.backupId().isEmpty()) {
-      return "Comparing the backups to find the newest one.";
+      return "Comparing the backups to find the newest one; --backup-id skips this.";
     }
     return progress.clusterId().isEmpty()
         ? "Loaded %s of %s from backup %s."

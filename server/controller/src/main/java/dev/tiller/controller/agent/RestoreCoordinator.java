@@ -165,7 +165,10 @@ final class RestoreCoordinator {
                 request.getStorage(),
                 location -> {
                   BackupReader backup =
-                      backups.selection().tryOpenBackup(location, backupId).orElse(null);
+                      backups
+                          .selection()
+                          .tryOpenBackup(location, backupId, this::isDeadlineReached)
+                          .orElse(null);
                   return backup == null
                       ? Optional.<Backup>empty()
                       : Optional.of(
@@ -180,6 +183,11 @@ final class RestoreCoordinator {
             },
             exception ->
                 failCall(context.configuration().address(), BackupFailures.toFailure(exception)));
+  }
+
+  /** Callable from any thread. */
+  private boolean isDeadlineReached() {
+    return context.getLoop().getMonotonicMs() >= deadlineMs;
   }
 
   private ClusterRecord completeIdentity(
@@ -265,7 +273,7 @@ final class RestoreCoordinator {
               if (failed) {
                 return;
               }
-              if (!progress.getComplete() && context.getLoop().getMonotonicMs() < deadlineMs) {
+              if (!progress.getComplete() && !isDeadlineReached()) {
                 context
                     .getLoop()
                     .schedule(

@@ -1,6 +1,5 @@
 package dev.tiller.controller.backup;
 
-import com.google.common.collect.Iterables;
 import dev.tiller.backup.BackupLocation;
 import dev.tiller.backup.BackupReader;
 import dev.tiller.backup.InvalidBackupException;
@@ -9,6 +8,7 @@ import dev.tiller.protocol.FeatureLevel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,41 +17,35 @@ import org.jspecify.annotations.Nullable;
  * must confirm it. Thread-safe.
  */
 public final class BackupSelection {
-  /** Bounds the catalogs that each attempt of a restore reads. */
-  private static final int MAX_COMPARED_COUNT = 32;
-
   /** The backups from {@code backupId} down to {@code lastComparedId} are not newer than it. */
   private record Comparison(String location, String backupId, String lastComparedId) {}
 
   private volatile @Nullable Comparison unfinishedComparison;
 
-  /** Repeats {@link #tryOpenBackup} until it has a result. */
+  /** Like {@link #tryOpenBackup} without a deadline. */
   public static BackupReader openBackup(BackupLocation location, String backupId)
       throws IOException {
-    BackupSelection selection = new BackupSelection();
-    Optional<BackupReader> backup;
-    do {
-      backup = selection.tryOpenBackup(location, backupId);
-    } while (backup.isEmpty());
-    return backup.get();
+    return new BackupSelection().tryOpenBackup(location, backupId, () -> false).orElseThrow();
   }
 
   /**
-   * Like {@link BackupReader#openBackup}, but returns nothing while backups remain to be compared.
-   * The next call continues with those.
+   * Like {@link BackupReader#openBackup}, but returns nothing if {@code isDeadlineReached} while
+   * backups remain to be compared. The next call continues with those.
    */
-  public Optional<BackupReader> tryOpenBackup(BackupLocation location, String backupId)
+  public Optional<BackupReader> tryOpenBackup(
+      BackupLocation location, String backupId, BooleanSupplier isDeadlineReached)
       throws IOException {
     BackupReader backup = BackupReader.openBackup(location, backupId);
     boolean isConfirmed =
         !backupId.isEmpty()
             || backup.getManifest().getDataFormat() >= FeatureLevel.V5
-            || compareNextBackups(location, backup);
+            || compareBackups(location, backup, isDeadlineReached);
     return isConfirmed ? Optional.of(backup) : Optional.empty();
   }
 
   /** Returns whether all are compared, or throws if one is newer than {@code backup}. */
-  private boolean compareNextBackups(BackupLocation location, BackupReader backup)
+  private boolean compareBackups(
+      BackupLocation location, BackupReader backup, BooleanSupplier isDeadlineReached)
       throws IOException {
     String backupId = backup.getManifest().getBackupId();
     Comparison previous = unfinishedComparison;
@@ -66,7 +60,7 @@ public final class BackupSelection {
         BackupReader.listBackupIds(location).stream()
             .filter(otherId -> otherId.compareTo(lastComparedId) < 0)
             .toList();
-    for (String otherId : Iterables.limit(remainingIds, MAX_COMPARED_COUNT)) {
+    for (String otherId : remainingIds) {
       ClusterRecord other = findCluster(location, otherId);
       if (other != null
           && other.getClusterId().equals(cluster.getClusterId())
@@ -76,14 +70,13 @@ public final class BackupSelection {
                     + " choose one with --backup-id")
                 .formatted(backupId, otherId));
       }
+      if (isDeadlineReached.getAsBoolean()) {
+        unfinishedComparison = new Comparison(location.toString(), backupId, otherId);
+        return false;
+      }
     }
-    boolean isFinished = remainingIds.size() <= MAX_COMPARED_COUNT;
-    unfinishedComparison =
-        isFinished
-            ? null
-            : new Comparison(
-                location.toString(), backupId, remainingIds.get(MAX_COMPARED_COUNT - 1));
-    return isFinished;
+    unfinishedComparison = null;
+    return true;
   }
 
   /** Returns null for a backup that cannot be restored. */

@@ -16,6 +16,7 @@ public final class MemoryBackupLocation implements BackupLocation {
   private final NavigableMap<String, byte[]> files = new TreeMap<>();
   private String failingPathPart = "";
   private int failureCount;
+  private Runnable readListener = () -> {};
 
   /** Returns the committed files by path, which a test may change. */
   public NavigableMap<String, byte[]> getFiles() {
@@ -26,6 +27,11 @@ public final class MemoryBackupLocation implements BackupLocation {
   public void failWrites(String pathPart, int count) {
     failingPathPart = pathPart;
     failureCount = count;
+  }
+
+  /** Runs {@code listener} whenever a file is opened. */
+  public void setReadListener(Runnable listener) {
+    readListener = listener;
   }
 
   @Override
@@ -53,6 +59,7 @@ public final class MemoryBackupLocation implements BackupLocation {
 
   @Override
   public InputStream openFile(String path) throws IOException {
+    readListener.run();
     byte[] content = files.get(path);
     if (content == null) {
       throw new NoSuchFileException(path);

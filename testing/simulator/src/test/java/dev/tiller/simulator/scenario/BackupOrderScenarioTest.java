@@ -3,9 +3,12 @@ package dev.tiller.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.protocol.packed.ProtobufRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BackupOrderScenarioTest {
   private static final long CLOCK_ERROR_MS = 3_600_000;
   private static final long CLOCK_ERROR_DURATION_MS = 1_000_000;
+  private static final long READ_TIME_MS = 200;
 
   static Stream<Pipeline> createClustersBeforeUpgrade() {
     return Pipeline.createConfiguredPipelines(Map.of("control.initial-feature-level", "4"));
@@ -79,6 +83,7 @@ class BackupOrderScenarioTest {
     createManyBackupsUnderAFastClock(source);
 
     Pipeline copy = source.startEmptyCopy(3);
+    slowDownReads(copy);
     copy.listBrokers()
         .forEach(
             broker -> broker.getProcess().shiftClocks(CLOCK_ERROR_MS, CLOCK_ERROR_DURATION_MS));
@@ -92,10 +97,19 @@ class BackupOrderScenarioTest {
     Pipeline source = createClustersBeforeUpgrade().findFirst().orElseThrow();
     createManyBackups(source);
     String lastId = createBackup(source);
-
     Pipeline copy = source.startEmptyCopy(3);
+    List<Long> attemptTimesMs = new ArrayList<>();
+    AtomicLong readTimeMs = slowDownReads(copy);
+    copy.getNetwork()
+        .addRequestListener(
+            request -> {
+              if (ProtobufRequest.unwrapRequest(request.body()).getAgent().hasRestoreCluster()) {
+                attemptTimesMs.add(readTimeMs.getAndSet(0));
+              }
+            });
 
     assertThat(copy.awaitResult(copy.getCluster().restoreBackup("")).backupId()).isEqualTo(lastId);
+    assertThat(attemptTimesMs).hasSizeGreaterThan(2).allMatch(timeMs -> timeMs < 10_000);
   }
 
   /** Ends with one more backup, whose ID is the lowest. */
@@ -109,7 +123,24 @@ class BackupOrderScenarioTest {
     files.putAll(earlierFiles);
   }
 
-  /** They are more than two attempts of a restore compare. */
+  /** Advances the brokers' clocks at each read of a file. Returns the sum of these times. */
+  private static AtomicLong slowDownReads(Pipeline pipeline) {
+    AtomicLong totalMs = new AtomicLong();
+    pipeline
+        .getCluster()
+        .getBackups()
+        .setReadListener(
+            () -> {
+              totalMs.addAndGet(READ_TIME_MS);
+              pipeline
+                  .listBrokers()
+                  .forEach(
+                      broker ->
+                          broker.getProcess().shiftClocks(READ_TIME_MS, CLOCK_ERROR_DURATION_MS));
+            });
+    return totalMs;
+  }
+
   private static void createManyBackups(Pipeline source) {
     for (int index = 0; index < 70; index++) {
       createBackup(source);
