@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The address of the first seed leads to a broker of another cluster. */
@@ -91,6 +93,22 @@ class OutdatedSeedTest {
     assertThat(broker.agent.getClusterId()).isEqualTo(clusterId);
     assertThat(broker.agent.getBrokerId()).isEqualTo(6);
     assertThat(checkSafeToStop(broker)).isEmpty();
+  }
+
+  /** An attempt closes the connections of the seeds that have answered, and the next needs them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750, 1000, 1250, 1500, 1750, 2000, 3000, 4000, 5000})
+  void newBrokerJoinsWheneverTheSeedThatCompletesAMajorityReturns(int downtimeMs) {
+    FakeBroker broker = new FakeBroker(cluster, "broker6:7400", "zone0");
+    broker.seedAddresses = List.of("broker2:7400", "broker3:7400", "dead:7400");
+    cluster.getBroker(2).killProcess();
+    broker.startProcess();
+    cluster.loop.advanceMs(downtimeMs);
+
+    cluster.getBroker(2).startProcess();
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(broker.agent.getBrokerId()).isEqualTo(6);
   }
 
   @Test

@@ -123,9 +123,10 @@ public final class ConnectionPool {
     return address.equals(findConnectedAddress(address));
   }
 
-  /** Closes the connection to {@code address}, so that a later request makes a new handshake. */
+  /** Closes the connection to {@code address}, so that the next request makes a new handshake. */
   public void closeConnection(String address) {
-    Destination destination = destinations.get(address);
+    // A kept destination would count the close as a failure, and refuse that request.
+    Destination destination = destinations.remove(address);
     if (destination != null) {
       destination.close("closed by this side");
     }

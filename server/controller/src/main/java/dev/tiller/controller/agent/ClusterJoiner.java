@@ -13,7 +13,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ClusterJoiner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
-  private static final int ATTEMPTS_PER_LOG_LINE = 40;
+
+  /** Each attempt starts with the next seed, so a prime lets the lines name all of them. */
+  private static final int ATTEMPTS_PER_LOG_LINE = 41;
 
   private final AgentContext context;
   private final MetadataSynchronizer synchronizer;
