@@ -486,7 +486,8 @@ public final class OutboxRelay {
 
   private void handleFailure(NamedProducer producer, PendingRow row, TillerException failure)
       throws SQLException {
-    if (failure.getCode() == ErrorCode.OVERLOADED) {
+    if (failure.getCode() == ErrorCode.OVERLOADED
+        || (row.isNotice() && failure.getCode() == ErrorCode.QUOTA_EXCEEDED)) {
       if (sendsSingly) {
         LOGGER.warning("Postponing a queue's rows after " + failure);
         executeSql(UNNUMBER_ROWS, row.sequence() - 1, counterVersion);

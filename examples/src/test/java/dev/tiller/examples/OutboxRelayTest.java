@@ -256,6 +256,29 @@ class OutboxRelayTest extends OutboxFixture {
   }
 
   @Test
+  void noticeThatAQuotaRefusesWaitsWhileOtherRowsArrive() throws SQLException {
+    admin.createQueue("outbox.refused", QueueOptions.DEFAULT).join();
+    admin.getQuotaAdmin().setQuota("outbox.", new QuotaLimits(1L, null, null)).join();
+    startRelay();
+    // The relay's shard learns of the full quota only from a report.
+    String postponedQuery =
+        "SELECT count(*) FROM outbox WHERE queue = 'outbox.refused' AND sequence IS NULL";
+    await()
+        .pollInterval(Duration.ofMillis(500))
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              insertRows("absent-" + countHeldRows(), 1, 1);
+              return postgres.queryNumber(postponedQuery) > 0;
+            });
+
+    insertRows(QUEUE, 1, 5);
+
+    postgres.awaitNumber("SELECT count(*) FROM outbox WHERE queue = '" + QUEUE + "'", 0);
+    assertStoredRows(QUEUE, 5);
+  }
+
+  @Test
   void rowsOfAQueueAtItsMaxDepthWaitWhileOthersArrive() throws SQLException {
     admin.createQueue("full", QueueOptions.DEFAULT.withMaxDepth(1)).join();
     broker.getClient().openProducer().send("full", "other-key", new byte[0]).join();
