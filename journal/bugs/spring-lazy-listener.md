@@ -4,7 +4,10 @@
 
 **Cause.** The starter looked for listener methods in a bean's declared type, since the bean did not exist yet. It also missed the target of a JDK proxy that a `@Bean` method had created.
 
-**Fix.** `ListenerClassScanner` finds the listener classes in the application's auto-configuration packages. A lazy bean is created at startup if one of them has its declared type as a supertype.
+**Fix.** `ListenerClassScanner` finds the listener classes in the application's auto-configuration packages. A lazy bean is created at startup if one of them, which no bean declares, has its declared type as a supertype.
+
+**The first version broke valid applications**, as a second model tester found. It took a JDK proxy or an alias of a listener for another listener, and ended the start if an unrelated lazy bean of a supertype failed.
+`HiddenListenerFinder` now skips the classes that other beans declare, starts each object once, compares type arguments, and only logs such a failure.
 
 | Rejected option | Reason |
 |---|---|
@@ -15,4 +18,4 @@
 
 **Cost.** One scan of the application's class files at startup, if any `@Bean` is lazy. Other lazy beans of a listener's supertype are created too.
 
-**Test.** `TillerListenerTest.lazyListenerThatIsDeclaredAsAnInterfaceStarts`.
+**Tests.** `TillerListenerTest.lazyListenerThatIsDeclaredAsAnInterfaceStarts` and `HiddenListenerTest`.

@@ -4,6 +4,7 @@ import dev.tiller.client.Transaction;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.PointcutAdvisor;
 import org.springframework.aop.framework.Advised;
@@ -11,6 +12,7 @@ import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.interceptor.AsyncExecutionInterceptor;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.core.DecoratingProxy;
+import org.springframework.core.ResolvableType;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.MergedAnnotations;
 import org.springframework.scheduling.annotation.Async;
@@ -37,7 +39,7 @@ final class ListenerProxies {
         checkSynchronous(!isAsynchronous(advisor, method, targetClass));
       }
     }
-    if (hasTransaction(method)
+    if (hasTransaction(method, targetClass)
         && (!addRollbacks(bean, method) || findInnermostObject(bean) instanceof Advised)
         && hasRetryAnnotation(method, targetClass)) {
       throw new IllegalArgumentException(
@@ -56,7 +58,7 @@ final class ListenerProxies {
       if (proxy.isFrozen()) {
         isCovered = false;
       } else {
-        new RollbackInterceptor(findTargetClass(bean), method).addToProxy(proxy);
+        RollbackInterceptor.addToProxy(proxy, findTargetClass(bean), method);
       }
       target = AopProxyUtils.getSingletonTarget(proxy);
     }
@@ -72,13 +74,16 @@ final class ListenerProxies {
   }
 
   /** Returns the target of {@code bean}, or the scoped or opaque proxy that hides it. */
-  private static Object findInnermostObject(Object bean) {
+  static Object findInnermostObject(Object bean) {
     Object target = AopProxyUtils.getSingletonTarget(bean);
     return target == null ? bean : findInnermostObject(target);
   }
 
-  static boolean hasTransaction(Method method) {
-    return List.of(method.getParameterTypes()).contains(Transaction.class);
+  /** The parameter's type may be a variable of a superclass of {@code targetClass}. */
+  static boolean hasTransaction(Method method, Class<?> targetClass) {
+    return IntStream.range(0, method.getParameterCount())
+        .mapToObj(index -> ResolvableType.forMethodParameter(method, index, targetClass).toClass())
+        .anyMatch(Transaction.class::equals);
   }
 
   private static void checkSynchronous(boolean isSynchronous) {
@@ -95,12 +100,16 @@ final class ListenerProxies {
                 && conditional.getPointcut().getMethodMatcher().matches(method, targetClass)));
   }
 
+  /** A fallback method counts as a retry, since it also replaces a failed call. */
   static boolean hasRetryAnnotation(Method method, Class<?> targetClass) {
     return List.of(method, targetClass).stream()
         .flatMap(
             element ->
                 MergedAnnotations.from(element, MergedAnnotations.SearchStrategy.TYPE_HIERARCHY)
                     .stream())
-        .anyMatch(annotation -> RETRY_ANNOTATIONS.contains(annotation.getType().getSimpleName()));
+        .anyMatch(
+            annotation ->
+                RETRY_ANNOTATIONS.contains(annotation.getType().getSimpleName())
+                    || !annotation.getValue("fallbackMethod").orElse("").equals(""));
   }
 }

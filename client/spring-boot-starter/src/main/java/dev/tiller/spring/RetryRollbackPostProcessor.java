@@ -24,7 +24,7 @@ final class RetryRollbackPostProcessor implements SmartInstantiationAwareBeanPos
           targetClass,
           method -> prepareMethod(bean, method),
           method ->
-              ListenerProxies.hasTransaction(method)
+              ListenerProxies.hasTransaction(method, targetClass)
                   && ListenerProxies.hasRetryAnnotation(method, targetClass));
     }
     return bean;

@@ -4,10 +4,11 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.Worker;
 import dev.tiller.client.WorkerBuilder;
 import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,14 +16,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
 import org.springframework.aop.scope.ScopedProxyUtils;
-import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.convert.DurationStyle;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.core.MethodIntrospector;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.annotation.AnnotationUtils;
-import org.springframework.util.function.SingletonSupplier;
 
 /**
  * Runs one worker for each {@link TillerListener} method. They start after all other beans, and
@@ -87,43 +86,29 @@ public final class TillerListeners implements SmartLifecycle {
 
   private List<Supplier<Worker>> prepareWorkers() {
     List<Supplier<Worker>> starters = new ArrayList<>();
-    Supplier<List<Class<?>>> listenerClasses =
-        SingletonSupplier.of(() -> ListenerClassScanner.findListenerClasses(beans));
-    for (String name : beans.getBeanNamesForType(Object.class)) {
-      Class<?> type = findBeanClass(name, listenerClasses);
-      if (type != null
-          && !ScopedProxyUtils.isScopedTarget(name)
-          && AnnotationUtils.isCandidateClass(type, TillerListener.class)) {
+    for (Map.Entry<String, Class<?>> entry : findBeanClasses().entrySet()) {
+      if (AnnotationUtils.isCandidateClass(entry.getValue(), TillerListener.class)) {
         MethodIntrospector.MetadataLookup<TillerListener> lookup =
             method -> AnnotatedElementUtils.findMergedAnnotation(method, TillerListener.class);
-        MethodIntrospector.selectMethods(type, lookup)
-            .forEach((method, listener) -> starters.add(prepareWorker(name, method, listener)));
+        MethodIntrospector.selectMethods(entry.getValue(), lookup)
+            .forEach(
+                (method, listener) ->
+                    starters.add(prepareWorker(entry.getKey(), method, listener)));
       }
     }
     return starters;
   }
 
-  /** Creates a lazy bean whose declared type is a supertype of one of {@code listenerClasses}. */
-  private @Nullable Class<?> findBeanClass(String name, Supplier<List<Class<?>>> listenerClasses) {
-    Class<?> type = AutoProxyUtils.determineTargetClass(beans, name);
-    if (type == null) {
-      return null;
+  private Map<String, Class<?>> findBeanClasses() {
+    Map<String, Class<?>> classes = new LinkedHashMap<>();
+    for (String name : beans.getBeanNamesForType(Object.class)) {
+      Class<?> type = AutoProxyUtils.determineTargetClass(beans, name);
+      if (type != null && !ScopedProxyUtils.isScopedTarget(name)) {
+        classes.put(name, type);
+      }
     }
-    boolean needsInstance =
-        beans.containsSingleton(name)
-            ? Proxy.isProxyClass(type)
-            : isLazyFactoryMethodBean(name)
-                && listenerClasses.get().stream()
-                    .anyMatch(candidate -> candidate != type && type.isAssignableFrom(candidate));
-    return needsInstance ? ListenerProxies.findTargetClass(beans.getBean(name)) : type;
-  }
-
-  private boolean isLazyFactoryMethodBean(String name) {
-    if (!beans.containsBeanDefinition(name)) {
-      return false;
-    }
-    BeanDefinition definition = beans.getMergedBeanDefinition(name);
-    return definition.isSingleton() && definition.getFactoryMethodName() != null;
+    classes.putAll(new HiddenListenerFinder(beans, classes).findHiddenClasses());
+    return classes;
   }
 
   private Supplier<Worker> prepareWorker(String beanName, Method method, TillerListener listener) {

@@ -1,0 +1,90 @@
+package dev.tiller.spring;
+
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.commons.logging.Log;
+import org.apache.commons.logging.LogFactory;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.beans.BeansException;
+import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.core.ResolvableType;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.function.SingletonSupplier;
+
+/**
+ * Finds the classes that beans' declared types hide: those of lazy beans, and behind JDK proxies.
+ * It leaves out the classes that other beans declare, since a proxy or an alias may lead to those.
+ */
+final class HiddenListenerFinder {
+  private static final Log LOG = LogFactory.getLog(HiddenListenerFinder.class);
+
+  private final ConfigurableListableBeanFactory beans;
+  private final Map<String, Class<?>> declaredTypes;
+  private final Supplier<List<Class<?>>> undeclaredListenerClasses =
+      SingletonSupplier.of(this::findUndeclaredListenerClasses);
+
+  /** {@code declaredTypes} has the type of each bean by its name. */
+  HiddenListenerFinder(ConfigurableListableBeanFactory beans, Map<String, Class<?>> declaredTypes) {
+    this.beans = beans;
+    this.declaredTypes = declaredTypes;
+  }
+
+  /** Returns the classes by bean name, with one name for each object. */
+  Map<String, Class<?>> findHiddenClasses() {
+    Map<String, Object> instances = new LinkedHashMap<>();
+    for (String name : declaredTypes.keySet().stream().filter(this::mayHideListener).toList()) {
+      try {
+        instances.put(name, beans.getBean(name));
+      } catch (BeansException failure) {
+        LOG.warn("Cannot create the lazy bean " + name + ", which may be a listener", failure);
+      }
+    }
+    Set<Object> targets = Collections.newSetFromMap(new IdentityHashMap<>());
+    Map<String, Class<?>> classes = new LinkedHashMap<>();
+    instances.entrySet().stream()
+        .sorted(Comparator.comparing(entry -> AopUtils.isJdkDynamicProxy(entry.getValue())))
+        .forEachOrdered(
+            entry -> {
+              Class<?> type = ListenerProxies.findTargetClass(entry.getValue());
+              if (!isDeclared(type)
+                  && targets.add(ListenerProxies.findInnermostObject(entry.getValue()))) {
+                classes.put(entry.getKey(), type);
+              }
+            });
+    return classes;
+  }
+
+  private boolean mayHideListener(String name) {
+    if (beans.containsSingleton(name)) {
+      return Proxy.isProxyClass(declaredTypes.getOrDefault(name, Object.class));
+    }
+    if (!beans.containsBeanDefinition(name)) {
+      return false;
+    }
+    BeanDefinition definition = beans.getMergedBeanDefinition(name);
+    ResolvableType type = definition.getResolvableType();
+    return definition.isSingleton()
+        && definition.getFactoryMethodName() != null
+        && undeclaredListenerClasses.get().stream()
+            .anyMatch(listener -> type.isAssignableFrom(ResolvableType.forClass(listener)));
+  }
+
+  private List<Class<?>> findUndeclaredListenerClasses() {
+    return ListenerClassScanner.findListenerClasses(beans).stream()
+        .filter(type -> !Modifier.isAbstract(type.getModifiers()) && !isDeclared(type))
+        .toList();
+  }
+
+  private boolean isDeclared(Class<?> type) {
+    return declaredTypes.values().stream().map(ClassUtils::getUserClass).anyMatch(type::equals);
+  }
+}
