@@ -87,14 +87,15 @@ record RollbackInterceptor(
       invocation.setUserAttribute(SAVEPOINTS_ATTRIBUTE, savepoints);
     }
     Runnable earlierRollback = savepoints.byPosition().get(position);
-    if (followsRetry && earlierRollback != null) {
+    if (earlierRollback != null) {
       earlierRollback.run();
     }
     // The advice behind this position starts anew.
     savepoints.byPosition().tailMap(position).clear();
-    Runnable rollback = transaction.createSavepoint();
-    savepoints.byPosition().put(position, rollback);
-    return rollback;
+    if (followsRetry) {
+      savepoints.byPosition().put(position, transaction.createRetrySavepoint());
+    }
+    return transaction.createSavepoint();
   }
 
   /** The proxy's method may be that of an interface, with erased parameter types. */

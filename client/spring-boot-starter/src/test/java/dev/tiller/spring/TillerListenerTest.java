@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -217,16 +218,18 @@ class TillerListenerTest {
 
   /** The listener has no proxy, and passes its transaction to a bean that has one. */
   static class CallsRetriedService {
-    static final MethodInterceptor RETRY_ADVICE =
-        invocation -> {
-          while (true) {
-            try {
-              return ((ProxyMethodInvocation) invocation).invocableClone().proceed();
-            } catch (IllegalStateException failure) {
-              // The loop repeats the call.
-            }
-          }
-        };
+    static final MethodInterceptor RETRY_ADVICE = new RetryAdvice();
+
+    static class RetryAdvice implements MethodInterceptor {
+      @Override
+      public Object invoke(MethodInvocation invocation) throws Throwable {
+        try {
+          return ((ProxyMethodInvocation) invocation).invocableClone().proceed();
+        } catch (IllegalStateException failure) {
+          return invoke(invocation);
+        }
+      }
+    }
 
     static class Billing {
       private int callCount;
@@ -313,6 +316,9 @@ class TillerListenerTest {
       @Override
       @Retryable
       public void accept(String queue, Transaction transaction) {
+        if (billing.callCount == 0) {
+          transaction.park("the retry discards this decision");
+        }
         billing.sendInvoice(queue, transaction);
       }
     }

@@ -169,6 +169,20 @@ final class StagedTransaction implements RevertibleTransaction {
     };
   }
 
+  @Override
+  public Runnable createRetrySavepoint() {
+    Runnable rollback = createSavepoint();
+    Decision savedDecision = decision;
+    int savedNackDelayMs = nackDelayMs;
+    String savedReason = reason;
+    return () -> {
+      rollback.run();
+      decision = savedDecision;
+      nackDelayMs = savedNackDelayMs;
+      reason = savedReason;
+    };
+  }
+
   /** Ends the handler's access. {@code handlerError} is what it threw, or null. */
   void seal(@Nullable Throwable handlerError) {
     sealed = true;

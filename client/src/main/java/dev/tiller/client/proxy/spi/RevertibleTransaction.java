@@ -9,4 +9,9 @@ public interface RevertibleTransaction extends Transaction {
    * staged after this call. A decision such as {@link #nack} stays, since it commits nothing.
    */
   Runnable createSavepoint();
+
+  /**
+   * Returns an action that also discards a later decision, for a call that is about to be retried.
+   */
+  Runnable createRetrySavepoint();
 }
