@@ -24,7 +24,25 @@ A forced recovery has no cut, and already lists the queues whose watermarks a me
 **Rejected.** Keeping the drained generation back while a cut runs. The next leader of the controller does not know that its predecessor's cut is running.
 
 **Cost.** None on the data path, and no new field. The first change of the catalog in a restored cluster makes each shard write one checkpoint, as its first merge did.
-A backup that an earlier release made at such a moment stays wrong, and a restore does not detect it.
 
 **Tests.** `BackupScenarioTest.outputThatAMergeDrainsDuringTheCutIsRestoredOnce`, `MetadataStoreTest.committedClusterOmitsUncommittedWrites`, and the planted bug
 `drained-generation-lacks-cut-number`. Under traffic, transfers spread a cut before a drain can end, so only one seed in tens of thousands failed. `BackupDuringDrain` now runs once the traffic has stopped.
+
+## Backups that release 0.4 has made
+
+**Open.** Such a backup stays wrong. It has a source with an outbox record, and a destination with a `min_source_generation` of G and no watermark of that source.
+
+| The source's generation in the backup | What the rows prove |
+|---|---|
+| Below G | It answered the drain after its cut and before the destination's, so the destination has all its records. A watermark at its last position repairs the backup. |
+| G | Nothing. The record may be from before the source raised its epoch, and stored, or from after the drain, and not yet sent. Its row has no epoch, and the message may have been consumed. |
+
+A prototype that added those watermarks to the backup's files repaired the planted bug's backup: the state was "a" instead of "aa". It was not built into the restore:
+
+- No repair exists for the second case. A guess loses an output where today's restore repeats one.
+- Each broker rewrites only its own shards, and would need the first row of every other. A broker of 0.5.0 in the same restore would stage different rows, so the coordinator would need to read them all and a new field to exclude such brokers.
+- A forced recovery of 0.4 writes the same format. Its source can be behind and still have a prepare that was dropped later, which such a watermark would finish without its outputs.
+
+Refusing such a backup would leave an operator whose only backup it is with nothing. A new backup after the upgrade ends the risk.
+
+**Test.** `EarlierBackupScenarioTest.outputIsRestoredOnceWithoutItsWatermark` is expected to fail.
