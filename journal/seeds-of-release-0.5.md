@@ -42,9 +42,9 @@ The seeds 44000001 to 44020000 ran on commits from e69d2338 to bb7e207e. None ga
 | Seed, commit | Failure | State |
 |---|---|---|
 | 44002563, 28f853cc | A fault counted a removed broker. | An [error of the simulator](bugs/simulated-drain-counts-removed-broker.md) |
-| 44007637, 28f853cc | A shard waited 7.4 s for a lagging voter, whose entries a congested link dropped. | Open |
-| 44013297, 17658bf9 | A replaced disk crashed before it had its origin, missed a merge, and later counted as empty. | Open, with a test in `MissedMergeScenarioTest` |
-| 44014094, 17658bf9 | A new leader waited 4 s for the catalog. Its connection to a relaying broker was probably held by an earlier fault. | Open |
+| 44007637, 28f853cc | A shard waited 7.4 s for a lagging voter, whose entries a congested link dropped. | The [drops](bugs/congested-link-drops-catch-up.md) are fixed. The wait for a lagging voter is open. |
+| 44013297, 17658bf9 | A replaced disk crashed before it had its origin, missed a merge, and later counted as empty. | [Fixed](bugs/missed-part-of-retired-shard.md) in 0.5.1 |
+| 44014094, 17658bf9 | A new leader waited 4 s for the catalog. Its connection to a relaying broker was probably held by an earlier fault. | [Fixed](bugs/new-leader-waits-for-catalog.md) in 0.5.1 |
 
 The commits 17658bf9 and bb7e207e exempted the second and the fourth case from the check for stalls. Both were reverted, because those shards really served nothing.
 The last 8,000 seeds ran with one or both exemptions, so they may hide more such waits.

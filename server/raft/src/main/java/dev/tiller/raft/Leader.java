@@ -170,6 +170,13 @@ final class Leader {
     }
   }
 
+  void onLinkAvailable(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    if (replicator != null) {
+      replicator.sendEntries();
+    }
+  }
+
   void onFollowerSuspected(int replicaId) {
     Replicator replicator = findReplicator(replicaId);
     if (replicator != null) {

@@ -134,6 +134,10 @@ final class LocalReplica {
         new RaftMessage(id, log.getCurrentTerm(), incarnation, getVerification(), claim, body));
   }
 
+  boolean requestSendPermit(int receiverId, boolean isRenewal) {
+    return host.requestSendPermit(receiverId, isRenewal);
+  }
+
   void sendSnapshot(int receiverId) {
     host.sendSnapshot(receiverId);
   }

@@ -16,6 +16,16 @@ public interface RaftHost {
   void sendMessage(int receiverId, RaftMessage message);
 
   /**
+   * Returns whether the link to {@code receiverId} takes another request with entries. After a
+   * refusal, the host calls {@link RaftNode#onLinkAvailable}; the node also retries at each tick.
+   *
+   * @param isRenewal the node got a permit, and has since read the request's entries from the WAL
+   */
+  default boolean requestSendPermit(int receiverId, boolean isRenewal) {
+    return true;
+  }
+
+  /**
    * Writes the current term, which must outlive log compaction. Votes are not written: a restarted
    * replica never votes in its recovered term.
    */

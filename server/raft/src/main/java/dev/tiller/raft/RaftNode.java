@@ -167,6 +167,13 @@ public final class RaftNode {
     }
   }
 
+  /** Reports that {@link RaftHost#requestSendPermit} now succeeds for {@code replicaId}. */
+  public void onLinkAvailable(int replicaId) {
+    if (leader != null) {
+      leader.onLinkAvailable(replicaId);
+    }
+  }
+
   /** Reports a silent broker. A leader that hears no quorum then steps down sooner. */
   public void onFollowerSuspected(int replicaId) {
     if (leader != null) {

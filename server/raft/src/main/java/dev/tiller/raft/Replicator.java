@@ -102,7 +102,7 @@ final class Replicator {
     probeIfCompacted();
     while (isPipelining && nextIndex <= log.getLastIndex() && inflightBytes < getWindowBytes()) {
       if (!log.isCached(nextIndex)) {
-        if (readState == ReadState.IDLE) {
+        if (readState == ReadState.IDLE && requestSendPermit()) {
           readState = ReadState.PENDING;
           readStartTick = log.getTickCount();
           int readBytes = readSizer.startRead(getWindowBytes() - inflightBytes);
@@ -110,8 +110,15 @@ final class Replicator {
         }
         return;
       }
+      if (!requestSendPermit()) {
+        return;
+      }
       sendNextEntries(log.getLastIndex(), log::getCachedEntry);
     }
+  }
+
+  private boolean requestSendPermit() {
+    return local.requestSendPermit(progress.getId(), /* isRenewal= */ false);
   }
 
   private long getWindowBytes() {
@@ -181,7 +188,8 @@ final class Replicator {
     if (isPipelining && !entries.isEmpty() && entries.get(0).index() == nextIndex) {
       long firstIndex = nextIndex;
       long lastIndex = firstIndex + entries.size() - 1;
-      while (nextIndex <= lastIndex) {
+      while (nextIndex <= lastIndex
+          && local.requestSendPermit(progress.getId(), /* isRenewal= */ nextIndex == firstIndex)) {
         sendNextEntries(lastIndex, index -> entries.get((int) (index - firstIndex)));
       }
     }

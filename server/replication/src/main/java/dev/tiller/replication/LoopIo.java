@@ -48,6 +48,7 @@ final class LoopIo {
   final WalAppender appender;
   final DrainLimits drainLimits;
   final WaitSampler waits;
+  final SendPermits sendPermits;
 
   /** The {@link dev.tiller.replication.peer.PeerFrame#logDelayMs} of each peer's last frame. */
   final Int2IntMap logDelaysByPeer = new Int2IntOpenHashMap(0);
@@ -73,6 +74,7 @@ final class LoopIo {
     waits = new WaitSampler(eventLoop, host.waitLog);
     drainLimits = new DrainLimits(host.settings.raft().electionTicks());
     outbox = new PeerSendQueue(host, loopIndex);
+    sendPermits = new SendPermits(this, outbox);
     readStalls = new ReadStallDetector(host.settings.tickMs(), host.readGraceDeadlineMs);
     reads =
         new ReadBatcher(

@@ -16,7 +16,13 @@ import java.util.ArrayDeque;
 final class PeerSendQueue {
   private static final int RETRY_INTERVAL_MS = 1;
 
-  /** Entries for a congested link are dropped once this many Raft windows wait for it. */
+  /** Leaders send no entries to a congested link for which this many Raft windows wait. */
+  private static final int MAX_PERMITTED_WINDOWS = 2;
+
+  /**
+   * Entries for a congested link are dropped once this many Raft windows wait for it. Only deferred
+   * ones, which got their {@link SendPermits permit} earlier, reach this limit.
+   */
   private static final int MAX_QUEUED_WINDOWS = 3;
 
   /** Ticks without a writable link after which its messages are dropped. */
@@ -45,6 +51,21 @@ final class PeerSendQueue {
     maxFrameBytes = Math.min(host.settings.maxBatchBytes(), BufferPool.SLAB_BYTES);
   }
 
+  /** Returns how many more bytes of entries should wait for the link to {@code brokerId}. */
+  long getFreeBytes(int brokerId) {
+    return MAX_PERMITTED_WINDOWS * host.settings.raft().maxInflightBytes()
+        - getQueuedBytes(brokerId);
+  }
+
+  boolean isFull(int brokerId) {
+    return getFreeBytes(brokerId) <= 0 && !link.isWritable(loopIndex, brokerId);
+  }
+
+  boolean shouldDropEntries(int brokerId) {
+    return getQueuedBytes(brokerId) >= MAX_QUEUED_WINDOWS * host.settings.raft().maxInflightBytes()
+        && !link.isWritable(loopIndex, brokerId);
+  }
+
   void addMessage(int brokerId, ShardMessage message) {
     int entryBytes =
         message instanceof ShardMessage.Raft raft
@@ -57,9 +78,7 @@ final class PeerSendQueue {
       queues.put(brokerId, queue);
     }
     // Heartbeats and acknowledgements are small, and losing them would stall other shards.
-    if (queue.sizeBytes >= MAX_QUEUED_WINDOWS * host.settings.raft().maxInflightBytes()
-        && entryBytes > 0
-        && !link.isWritable(loopIndex, brokerId)) {
+    if (entryBytes > 0 && shouldDropEntries(brokerId)) {
       host.metrics.droppedMessages.increment();
       return;
     }
@@ -94,6 +113,11 @@ final class PeerSendQueue {
       isRetryScheduled = true;
       eventLoop.schedule(RETRY_INTERVAL_MS, this::retryCongestedLinks);
     }
+  }
+
+  private long getQueuedBytes(int brokerId) {
+    PeerQueue queue = queues.get(brokerId);
+    return queue == null ? 0 : queue.sizeBytes;
   }
 
   private void retryCongestedLinks() {

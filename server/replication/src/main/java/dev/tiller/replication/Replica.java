@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * the shard's service. Whoever gives the node an input calls {@link #advance} afterwards. Owned by
  * the shard's loop.
  */
-final class Replica implements LoopIo.FlushListener {
+final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
   /**
@@ -413,6 +413,14 @@ final class Replica implements LoopIo.FlushListener {
     }
   }
 
+  @Override
+  public void onPermitAvailable(LoopIo permitLoop, int receiverId) {
+    // After a migration, the next tick asks the new loop.
+    if (loop.isOwnedBy(permitLoop) && !isClosed) {
+      node.onLinkAvailable(receiverId);
+    }
+  }
+
   /** Applies the committed entries, and starts, feeds or stops the service as the role requires. */
   void advance() {
     for (Entry entry = node.pollCommittedEntry(rangeChangeGate);
@@ -555,6 +563,11 @@ final class Replica implements LoopIo.FlushListener {
     @Override
     public void sendMessage(int receiverId, RaftMessage message) {
       deferredAppends.sendMessage(receiverId, message);
+    }
+
+    @Override
+    public boolean requestSendPermit(int receiverId, boolean isRenewal) {
+      return loop.getOwner().sendPermits.requestPermit(receiverId, Replica.this, isRenewal);
     }
 
     @Override

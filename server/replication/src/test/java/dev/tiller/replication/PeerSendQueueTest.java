@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.SplitPoint;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PeerSendQueueTest {
+  private static final int SHARD_COUNT = 8;
+
   private final TestCluster cluster = new TestCluster(1, 3, 3);
   private final TestBroker leader = cluster.awaitLeader(TestCluster.SHARD_ID);
 
@@ -27,11 +33,66 @@ class PeerSendQueueTest {
   }
 
   @Test
+  void shardsThatCatchUpOverASlowLinkLoseNoEntries() {
+    restartWithLongLogs();
+    for (int shardId = TestCluster.SHARD_ID + 1; shardId <= SHARD_COUNT; shardId++) {
+      long endKey = TestCluster.KEY_COUNT - 2L * (shardId - 2);
+      SplitPoint point = new SplitPoint.AtKeys(endKey - 2);
+      cluster.await(leader.getManager().splitShard(TestCluster.SHARD_ID, endKey, shardId, point));
+      cluster.awaitReadiness();
+    }
+    TestBroker lagging = cluster.getBroker(3);
+    lagging.isIsolated = true;
+    cluster.incrementCounters(40);
+    // The deferral of entries ends.
+    cluster.advanceMs(2500);
+    leader.slowLinkBrokerId = lagging.id;
+
+    lagging.isIsolated = false;
+    cluster.waitUntil(() -> listAppliedIndexes(lagging).equals(listAppliedIndexes(leader)));
+
+    assertThat(lagging.getMetric("snapshots.installed")).isZero();
+    assertThat(leader.getMetric("messages.dropped")).isZero();
+  }
+
+  @Test
   void lastingCongestionDropsMessages() {
     leader.isCongested = true;
     cluster.waitUntil(() -> leader.getMetric("messages.dropped") > 0);
 
     leader.isCongested = false;
     cluster.assertStoresConverge();
+  }
+
+  private void restartWithLongLogs() {
+    ReplicationSettings base = TestCluster.SETTINGS;
+    for (TestBroker broker : cluster.listBrokers()) {
+      broker.settings =
+          new ReplicationSettings(
+              base.tickMs(),
+              base.raft(),
+              base.maxBatchBytes(),
+              base.maxUncommittedBytes(),
+              base.deferralBytesPerSecond(),
+              base.checkpoints(),
+              new ReplicationSettings.Disk(60_000, 1 << 22, base.disk().reserveBytes()),
+              base.snapshots(),
+              base.scrub());
+      broker.restart();
+    }
+    cluster.awaitReadiness();
+    cluster.await(
+        cluster
+            .awaitLeader(TestCluster.SHARD_ID)
+            .getManager()
+            .transferLeadership(TestCluster.SHARD_ID, leader.id));
+    cluster.waitUntil(() -> cluster.findLeader(TestCluster.SHARD_ID) == leader);
+  }
+
+  private static List<Long> listAppliedIndexes(TestBroker broker) {
+    return broker.listReplicas().stream()
+        .sorted(Comparator.comparingInt(ReplicaStatus::shardId))
+        .map(ReplicaStatus::appliedIndex)
+        .toList();
   }
 }
