@@ -18,9 +18,11 @@ later. Between B's consent and that news, B must assume that A is in it. Reorder
 | Option | Result |
 |---|---|
 | No demotion | The shard instead waits whenever one broker is down and a second restarts, for as long as the first is down. [The comparison](../voter-demotion.md#when-to-demote) favours demotion. |
+| Telling a crash of A from a partition | A refused connection can come from a firewall, and after a crash A returns with the same disk, with which it serves beside a restarted B. |
+| A lease: A serves with a restarted B only for a time after it last heard the verified B, and B and C wait that long | Safety would depend on clocks, which stop in a paused VM. The shard would also wait for the lease, and a longer restart would stop it. |
 | Trusting B's restarted disk | It gives up the promise for one rolled-back disk. |
 
 The window was [longer than documented](idle-peer-counts-as-absent.md), which is fixed.
 
 **Tests.** `RecoveryLimitScenarioTest.shardResumesIfItsLeaderIsCutOffAsADemotedVoterReturns` is expected to fail. The simulator's `InterruptedDemotion` cuts a second broker off in this
-window, and requires safety and a recovery afterwards.
+window, and requires safety and a recovery afterwards. `LastingDemotion` restarts a second broker, with any disk, while the first stays demoted, and requires every shard to serve.

@@ -43,11 +43,12 @@ public final class FaultInjector {
 
   private static final double LASTING_FAULT_PROBABILITY = 0.25;
 
-  /** These three apply in turn to the seeds that have no other lasting fault. */
+  /** These four apply in turn to the seeds that have no other lasting fault. */
   private static final double INTERRUPTED_DEMOTION_PROBABILITY = 0.15;
 
   private static final double STORAGE_HANG_PROBABILITY = 0.1;
   private static final double DISTURBED_MERGE_PROBABILITY = 0.2;
+  private static final double LASTING_DEMOTION_PROBABILITY = 0.2;
 
   private static final Set<Fault> DAMAGING_FAULTS =
       Set.of(
@@ -138,7 +139,11 @@ public final class FaultInjector {
       return;
     }
     boolean isStorageHang = !isNetworkFault && scheduler.drawChance(STORAGE_HANG_PROBABILITY);
-    if (!isNetworkFault && !isStorageHang && !scheduler.drawChance(DISTURBED_MERGE_PROBABILITY)) {
+    boolean hasOtherFault =
+        isNetworkFault || isStorageHang || scheduler.drawChance(DISTURBED_MERGE_PROBABILITY);
+    LastingDemotion demotion = new LastingDemotion(cluster, workload);
+    if (!hasOtherFault
+        && !(demotion.isApplicable() && scheduler.drawChance(LASTING_DEMOTION_PROBABILITY))) {
       return;
     }
     scheduler.runForMs(Math.max(0, lastDelayedFrameMs - scheduler.getNowMs()));
@@ -150,7 +155,10 @@ public final class FaultInjector {
         new ReplicaInspector(cluster)::areAllVotersPromoted,
         PROMOTION_TIMEOUT_MS,
         () -> "a voter was not promoted after the last fault");
-    if (isStorageHang) {
+    if (!hasOtherFault) {
+      scheduler.addCount("fault.lasting-demotion", 1);
+      awaitRecovery(demotion.injectFault());
+    } else if (isStorageHang) {
       new LastingStorageHang(cluster, workload, stalls)
           .injectFault(scheduler.drawElement(cluster.listBrokers()));
     } else if (!isNetworkFault) {

@@ -27,18 +27,18 @@ record InterruptedDemotion(SimulatedCluster cluster) {
     ReplicationSettings settings = cluster.getSettings().replication();
     int demotionMs = settings.raft().demotionTicks() * settings.tickMs();
     int absenceMs = demotionMs + scheduler.drawValue(0, DEMOTION_MARGIN_MS, DEMOTION_MARGIN_MS);
-    isolateBroker(first, absenceMs);
+    isolateBroker(cluster, first, absenceMs);
     scheduler.runForMs(
         absenceMs + scheduler.getRandom().nextInt(scheduler.drawValue(20, MAX_PROMOTION_MS)));
     if (!new ReplicaInspector(cluster).areAllVotersPromoted()) {
       scheduler.addCount("fault.interrupted-demotion", 1);
     }
     scheduler.writeTrace(() -> "isolate " + second + " after " + first);
-    isolateBroker(second, SECOND_ABSENCE_MS);
+    isolateBroker(cluster, second, SECOND_ABSENCE_MS);
     return SECOND_ABSENCE_MS;
   }
 
-  private void isolateBroker(SimulatedBroker broker, int durationMs) {
+  static void isolateBroker(SimulatedCluster cluster, SimulatedBroker broker, int durationMs) {
     for (SimulatedBroker other : cluster.listBrokers()) {
       if (other != broker) {
         cluster.getNetwork().blockPath(broker.toString(), other.toString(), durationMs);
