@@ -23,7 +23,7 @@ The leader moves between three memberships, one committed entry at a time. C sta
 | An empty voter always counts in Pair | It may be a former member with a stale tombstone, beside a disk that was rolled back into an old Pair. This is reasoning: the model has no tombstones, and 6,000 seeds of the Raft simulation did not find it. |
 | An empty voter never counts in Pair | Replacing A's disk would stop the shard for good. It counts beside a verified voter, or when C is present too. |
 | Promote C once it has caught up | The shard would need both A and B throughout a snapshot. A and B can commit both entries alone. |
-| Promote a learner during a demotion | Not modelled. The leader returns to Full first. |
+| Promote a learner during a demotion | Not modelled. The leader returns to Full first, unless the learner [replaces C](bugs/restart-during-replacement.md). |
 
 ## When to demote
 

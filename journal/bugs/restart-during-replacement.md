@@ -1,13 +1,20 @@
-# A survivor that restarts while a demoted voter is replaced stops the shard
+# A survivor that restarted while a demoted voter was replaced stopped the shard
 
-**Found by** a model tester of the core. **Open.**
+**Found by** a model tester of the core.
 
 **Symptom.** One of four brokers stayed down, and was demoted. A survivor was killed 0.2 to 0.3 s after a replacement's snapshot had been installed, and restarted at once. That shard, and in some runs the
 controller, waited for the dead broker or a vouch, in four runs of four.
 
-**Cause.** The leader ends the demotion before it promotes the learner, since the model covers no change of voters during one. Until the dead voter is removed, a few ticks later, both survivors must be verified.
+**Cause.** The leader ended the demotion before it promoted the learner. Until the dead voter was removed, a few ticks later, both survivors had to be verified.
 
-**Next attempt.** One joint entry from the pair {A, B} to {A, B, D}, whose old side keeps the demotion. It is a new kind of quorum, so it needs an extension of `voter_demotion.pml`, a field of the next feature level, and seeds.
-Taking the steps at each commit instead of each tick would only narrow the window.
+**Fix.** If the move removes the demoted voter C, one entry replaces it by the caught-up learner D, which is then the demoted voter. That changes no quorum: the survivors A and B remain the pair.
+D is then promoted like a returned voter, through a joint entry. A survivor that restarts at that step has the enlarged quorum of A, B and D.
 
-**Test.** `RecoveryLimitScenarioTest.shardResumesIfASurvivorRestartsWhileADemotedVoterIsReplaced` is expected to fail.
+A pair in `voter_demotion.pml` does not name its demoted voter, so the model already had this change, and needed only searches with four replicas. Every membership is one that release 0.4 knows, so the fix needs no feature level.
+
+**Rejected.** One joint entry from the pair to {A, B, D}, which names C too, is a new kind of quorum. Taking the old steps at each commit instead of each tick would only narrow the window.
+
+**Cost.** C is removed two ticks before D counts towards a quorum. The move's handover to D waits for those ticks. A move that starts before the demotion, or keeps the demoted voter, takes the old steps.
+
+**Tests.** `RecoveryLimitScenarioTest.shardResumesIfASurvivorRestartsWhileADemotedVoterIsReplaced`, of whose six delays two fail without the fix, and `SplitAndMoveTest.targetLeaderThatReplacesADemotedVoterTakesOver`.
+`DemotionTest` rolls either survivor back at every millisecond of the change. `RaftSimulationTest` passed 30,000 seeds with demotions, which had 356 such replacements.

@@ -240,14 +240,19 @@ final class Leader {
 
   boolean promoteLearner(int replicaId) {
     Membership membership = log.getMembership();
-    Replicator replicator = findReplicator(replicaId);
-    return Memberships.isLearner(membership, replicaId)
-        && replicator != null
-        && isCaughtUp(replicator)
-        && replicator.getProgress().hasConfirmedVerification()
+    return isPromotable(replicaId)
         && endDemotion()
         && endReplacement()
         && changeMembership(Memberships.promoteLearner(membership, replicaId, findAbsentVoter()));
+  }
+
+  boolean replaceDemotedVoter(int learnerId) {
+    Membership membership = log.getMembership();
+    return membership.hasDemotion()
+        && !membership.getDemotion().getJoint()
+        && membership.getDemotion().getVoterId() != local.getId()
+        && isPromotable(learnerId)
+        && changeMembership(Memberships.replaceDemotedVoter(membership, learnerId));
   }
 
   boolean removeMember(int replicaId) {
@@ -392,6 +397,14 @@ final class Leader {
   /** A new leader takes every member to be active, although it may never have answered. */
   private boolean isReplicatingInTerm(Replicator replicator) {
     return replicator.isReplicating() && replicator.getProgress().getMatchIndex() >= firstIndex;
+  }
+
+  private boolean isPromotable(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    return Memberships.isLearner(log.getMembership(), replicaId)
+        && replicator != null
+        && isCaughtUp(replicator)
+        && replicator.getProgress().hasConfirmedVerification();
   }
 
   /** Returns whether a member holds the membership and what was committed one to two ticks ago. */

@@ -58,6 +58,14 @@ public final class Memberships {
         .build();
   }
 
+  /** Removes the demoted voter, and makes the learner a voter that is demoted instead. */
+  static Membership replaceDemotedVoter(Membership membership, int learnerId) {
+    Membership remaining = removeMember(membership, membership.getDemotion().getVoterId());
+    return promoteLearner(remaining, learnerId, RaftNode.NO_REPLICA).toBuilder()
+        .setDemotion(Demotion.newBuilder().setVoterId(learnerId))
+        .build();
+  }
+
   static Membership removeMember(Membership membership, int replicaId) {
     return isVoter(membership, replicaId)
         ? create(removeId(membership.getVotersList(), replicaId), membership.getLearnersList())

@@ -263,6 +263,15 @@ public final class RaftNode {
   }
 
   /**
+   * Proposes to remove the demoted voter and to make a learner the demoted voter, whom {@link
+   * #updateDemotion} then promotes. The other two remain the quorum, and so may restart meanwhile.
+   * Returns false during a joint step, and until the learner could be promoted.
+   */
+  public boolean replaceDemotedVoter(int learnerId) {
+    return leader != null && leader.replaceDemotedVoter(learnerId);
+  }
+
+  /**
    * Proposes to remove a voter or learner. Returns false for the leader itself (transfer leadership
    * first) and if the remaining active voters would not form a quorum.
    */

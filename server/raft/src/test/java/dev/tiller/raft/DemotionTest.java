@@ -155,6 +155,61 @@ class DemotionTest {
     assertGroupCommitsAfter("x");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void survivorMayBeRolledBackAtAnyTimeWhileTheDemotedVoterIsReplaced(int damagedId) {
+    for (int delayMs = 0; delayMs < 3 * TICK_MS; delayMs++) {
+      DemotionTest test = new DemotionTest();
+      test.enableDemotion();
+      test.rollBackDuringReplacement(damagedId, delayMs);
+    }
+  }
+
+  @Test
+  void replacedVoterFormsNoQuorumWithADiskFromBeforeItsDemotion() {
+    TestDisk backup = cluster.getReplica(2).disk.copy();
+    demoteThirdVoter();
+    startReplacement();
+    cluster.commitEntry("x");
+
+    cluster.getReplica(2).restartWithDisk(backup);
+    cluster.partitionNetwork(2, 3);
+
+    cluster.advanceTime(CONVERGENCE_MS);
+    assertThat(cluster.getNode(3).getTerm()).isEqualTo(backup.term);
+    cluster.healNetwork();
+    assertGroupCommitsAfter("x");
+  }
+
+  @Test
+  void voterIsNotReplacedDuringAJointStep() {
+    cluster.waitUntil(() -> cluster.getNode(1).addLearner(4));
+    cluster.partitionNetwork(3);
+    cluster.waitUntil(() -> cluster.checker.getCommittedMembership().hasDemotion());
+    cluster.demotesVoters = false;
+    cluster.advanceTime(3 * TICK_MS);
+
+    assertThat(cluster.getNode(1).replaceDemotedVoter(4)).isFalse();
+  }
+
+  private void rollBackDuringReplacement(int damagedId, int delayMs) {
+    demoteThirdVoter();
+    TestDisk backup = cluster.getReplica(damagedId).disk.copy();
+    cluster.commitEntry("x");
+    startReplacement();
+    cluster.advanceTime(delayMs);
+
+    cluster.getReplica(damagedId).restartWithDisk(backup);
+
+    assertGroupCommitsAfter("x");
+  }
+
+  private void startReplacement() {
+    cluster.waitUntil(() -> cluster.getNode(1).addLearner(4));
+    cluster.waitUntil(() -> cluster.getNode(1).replaceDemotedVoter(4));
+    assertThat(cluster.getNode(1).getMembership().getVotersList()).containsExactly(1, 2, 4);
+  }
+
   private void demoteThirdVoter() {
     cluster.partitionNetwork(3);
     cluster.advanceTime(CONVERGENCE_MS);

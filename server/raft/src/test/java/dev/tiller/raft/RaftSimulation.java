@@ -130,7 +130,12 @@ final class RaftSimulation {
     countIf("change during a demotion", membership.hasDemotion());
     countIf("change during a replacement", membership.hasReplacement());
     if (membership.getLearnersCount() > 0 && random.nextBoolean()) {
-      countIf("promotion", leader.node.promoteLearner(chooseElement(membership.getLearnersList())));
+      int learnerId = chooseElement(membership.getLearnersList());
+      if (id % 2 == 0 && leader.node.replaceDemotedVoter(learnerId)) {
+        cluster.countEvent("replaced demoted voter");
+      } else {
+        countIf("promotion", leader.node.promoteLearner(learnerId));
+      }
     } else if (!Memberships.isMember(membership, id)) {
       countIf("learner", leader.node.addLearner(id));
     } else if (!hasDiskFaults || membership.getVotersCount() > MIN_VOTERS_FOR_DISK_FAULTS) {

@@ -46,6 +46,7 @@ class RaftSimulationTest {
               "truncation",
               "unverified leader");
       assertThat(eventCounts.containsKey("damage during a demotion")).isEqualTo(demotesVoters);
+      assertThat(eventCounts.containsKey("replaced demoted voter")).isEqualTo(demotesVoters);
       assertThat(eventCounts.containsKey("change during a demotion")).isEqualTo(demotesVoters);
     }
   }

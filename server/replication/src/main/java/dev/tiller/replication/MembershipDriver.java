@@ -266,7 +266,8 @@ final class MembershipDriver {
     }
     if (!membership.getVotersList().containsAll(joiningIds)
         || membership.getLearnersCount() > 0
-        || membership.getIndex() > node.getCommitIndex()) {
+        || membership.getIndex() > node.getCommitIndex()
+        || (isHandingOver && isAwaitingPromotion(targetLeaderId))) {
       return;
     }
     List<Integer> surplusIds = listSurplus(membership.getVotersList());
@@ -298,12 +299,25 @@ final class MembershipDriver {
     }
     long requiredIndex = firstMatchIndexesByLearner.getOrDefault(learnerId, 0L);
     List<Integer> laggingIds = listLaggingFollowers();
-    if (followers.stream()
+    if (!followers.stream()
         .filter(follower -> Memberships.isVoter(node.getMembership(), follower.replicaId()))
         .filter(follower -> !laggingIds.contains(follower.replicaId()))
         .allMatch(follower -> follower.matchIndex() >= requiredIndex)) {
+      return;
+    }
+    Membership membership = node.getMembership();
+    if (membership.hasDemotion()
+        && !targetVoterIds.contains(membership.getDemotion().getVoterId())) {
+      node.replaceDemotedVoter(learnerId);
+    } else {
       node.promoteLearner(learnerId);
     }
+  }
+
+  private boolean isAwaitingPromotion(int voterId) {
+    return node.getMembership().getDemotion().getVoterId() == voterId
+        && node.getStatus().followers().stream()
+            .anyMatch(follower -> follower.replicaId() == voterId && follower.active());
   }
 
   private List<Integer> listSurplus(List<Integer> memberIds) {

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.raft.ProcessClaim;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.VoteRequest;
@@ -359,6 +360,20 @@ class SplitAndMoveTest {
     assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(6);
     assertThat(getMembers().voterIds()).containsExactly(1, 2, 3, 6);
     assertThat(getMembers().learnerIds()).isEmpty();
+  }
+
+  @Test
+  void targetLeaderThatReplacesADemotedVoterTakesOver() {
+    leader.getManager().setFeatureLevel(FeatureLevel.V4);
+    cluster.getBroker(3).crash();
+    cluster.advanceMs(10_000);
+    assertThat(getMembers().demotedVoterId()).isEqualTo(3);
+
+    leader.getManager().changeMembership(SHARD_ID, new MoveTarget(List.of(1, 2, 4), 4, false));
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(4);
+    assertThat(getMembers().voterIds()).containsExactly(1, 2, 4);
   }
 
   @Test

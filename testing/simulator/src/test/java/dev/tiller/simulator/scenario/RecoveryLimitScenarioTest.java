@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -80,11 +82,10 @@ class RecoveryLimitScenarioTest {
     assertThatSendIsSaved(pipeline);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A demotion ends before the absent voter's replacement is promoted",
-      withExceptions = AssertionFailedError.class)
-  void shardResumesIfASurvivorRestartsWhileADemotedVoterIsReplaced() {
+  /** The leader restarts {@code delayMs} after it has proposed to make the learner a voter. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150, 200, 300})
+  void shardResumesIfASurvivorRestartsWhileADemotedVoterIsReplaced(int delayMs) {
     Pipeline pipeline =
         Pipeline.createConfiguredPipelines(Map.of("control.planner.repair-delay-ms", "60000"))
             .findFirst()
@@ -97,7 +98,8 @@ class RecoveryLimitScenarioTest {
     int deadId = pipeline.listBrokers().indexOf(voters.get(2)) + 1;
     pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, deadId, 4));
     SimulatedBroker leader = pipeline.listReplicas(INPUT).get(0);
-    pipeline.runUntil(() -> countVoters(pipeline, leader, shardId) == 4);
+    pipeline.runUntil(() -> listVoters(pipeline, leader, shardId).contains(4));
+    pipeline.runForMs(delayMs);
 
     leader.crashProcess(false);
     leader.startProcess();
@@ -155,11 +157,15 @@ class RecoveryLimitScenarioTest {
   }
 
   private static int countVoters(Pipeline pipeline, SimulatedBroker broker, int shardId) {
+    return listVoters(pipeline, broker, shardId).size();
+  }
+
+  private static List<Integer> listVoters(Pipeline pipeline, SimulatedBroker broker, int shardId) {
     List<ReplicaStatus> replicas = pipeline.createInspector().findReplicas(broker);
     return Objects.requireNonNullElse(replicas, List.<ReplicaStatus>of()).stream()
         .filter(replica -> replica.shardId() == shardId)
-        .mapToInt(replica -> replica.membership().voterIds().size())
-        .sum();
+        .flatMap(replica -> replica.membership().voterIds().stream())
+        .toList();
   }
 
   private static ClusterStatus getStatus(Pipeline pipeline) {
