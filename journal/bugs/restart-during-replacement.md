@@ -10,7 +10,10 @@ controller, waited for the dead broker or a vouch, in four runs of four.
 **Fix.** If the move removes the demoted voter C, one entry replaces it by the caught-up learner D, which is then the demoted voter. That changes no quorum: the survivors A and B remain the pair.
 D is then promoted like a returned voter, through a joint entry. A survivor that restarts at that step has the enlarged quorum of A, B and D.
 
-A pair in `voter_demotion.pml` does not name its demoted voter, so the model already had this change, and needed only searches with four replicas. Every membership is one that release 0.4 knows, so the fix needs no feature level.
+A pair in `voter_demotion.pml` does not name its demoted voter, so the model already had this change, and needed only searches with four replicas. Two of those found no violation in 60 million states each, but exceeded 8 GB.
+They complete, in 22 and 27 million states, if C follows no other leader and D is not rolled back. Every membership is one that release 0.4 knows, so the fix needs no feature level.
+
+The tester's script passes with delays of 0.2 and 0.3 s, in one run each.
 
 **Rejected.** One joint entry from the pair to {A, B, D}, which names C too, is a new kind of quorum. Taking the old steps at each commit instead of each tick would only narrow the window.
 

@@ -10,6 +10,8 @@ A slow candidate likewise discarded its votes before its own term was durable.
 **Fix.** A replica whose vote is not yet flushed neither starts nor grants a pre-vote, so no later term starts if the quorum needs it. A `Candidacy` keeps a term's votes until that term ends or has a leader.
 It has its own copy of the incarnations that were known at its start, so a later pre-vote makes no vote countable. The Spin models have no timeouts, and already let a candidate count votes for that long.
 
+With the fix, the tester's script saved that send after 14 s.
+
 **Rejected.** Doubling the timeout after each failed round: after a lost vote, the only candidate would wait for seconds. With the fix, a lost vote still costs one election timeout.
 
 **Cost.** A pre-vote that arrives during such a flush is granted up to a tick later. No message changed. The fix needs both the candidate and the slow voter to have it.
