@@ -94,6 +94,19 @@ public record RaftMessage(
     return body instanceof VoteRequest request && request.preVote();
   }
 
+  /**
+   * Returns whether a broker that holds no replica of the group must create a stateless one to
+   * handle this message. A candidate that is ahead of the tombstone may need this broker's vote:
+   * the broker may have been added again and then rolled back.
+   *
+   * @param tombstone the default instance if the broker has none
+   */
+  public boolean requiresReplica(Tombstone tombstone) {
+    return body instanceof AppendRequest
+        || (body instanceof VoteRequest request
+            && LogPosition.of(tombstone).isBefore(LogPosition.of(request)));
+  }
+
   public boolean hasEntries() {
     return !getEntries().isEmpty();
   }

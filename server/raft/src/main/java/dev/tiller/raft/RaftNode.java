@@ -69,19 +69,6 @@ public final class RaftNode {
     }
   }
 
-  /**
-   * Returns whether a broker that holds no replica of the group must create a stateless one to
-   * handle {@code message}. A candidate that is ahead of the tombstone may need this broker's vote:
-   * the broker may have been added again and then rolled back.
-   *
-   * @param tombstone the default instance if the broker has none
-   */
-  public static boolean requiresReplica(RaftMessage message, Tombstone tombstone) {
-    return message.body() instanceof AppendRequest
-        || (message.body() instanceof VoteRequest request
-            && LogPosition.of(tombstone).isBefore(LogPosition.of(request)));
-  }
-
   /** Releases the entries in memory. The node must get no further input. */
   public void close() {
     log.releaseEntries();
@@ -108,7 +95,8 @@ public final class RaftNode {
   /** Handles a message from another replica of the group, which need not be a known member. */
   public void onMessage(RaftMessage message) {
     if (message.term() > getTerm() && !message.isPreVoteRequest()) {
-      advanceTerm(message.term());
+      becomeFollower();
+      log.advanceTerm(message.term());
     }
     recordPresence(message.senderId());
     boolean isCurrentTerm = message.term() == getTerm();
@@ -577,11 +565,6 @@ public final class RaftNode {
   private boolean hasActiveLeader() {
     return leader != null
         || (follower.getLeaderId() != NO_REPLICA && election.isLeaderContactRecent());
-  }
-
-  private void advanceTerm(long term) {
-    becomeFollower();
-    log.advanceTerm(term);
   }
 
   private void becomeFollower() {

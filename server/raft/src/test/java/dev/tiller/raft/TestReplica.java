@@ -148,7 +148,7 @@ final class TestReplica implements RaftHost {
     runInput(
         () -> {
           if (node == null
-              && (RaftNode.requiresReplica(message, disk.tombstone)
+              && (message.requiresReplica(disk.tombstone)
                   || (message.body() instanceof VoteRequest && !disk.isRemoved))) {
             // As on a broker, a tombstone explains why the state is absent.
             boolean isEmpty =

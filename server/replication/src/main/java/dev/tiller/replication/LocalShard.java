@@ -327,7 +327,7 @@ final class LocalShard implements SnapshotReceiver.Target {
       deferredMessage = message;
     } else if (replica != null) {
       replica.onRaftMessage(message);
-    } else if (RaftNode.requiresReplica(message, log.getHardState().getTombstone())
+    } else if (message.requiresReplica(log.getHardState().getTombstone())
         || (message.body() instanceof VoteRequest && !log.getHardState().getRemoved())) {
       startReplica(ShardCheckpoint.getDefaultInstance(), Verification.EMPTY).onRaftMessage(message);
     }

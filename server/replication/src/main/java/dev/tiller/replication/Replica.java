@@ -19,7 +19,6 @@ import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.rows.BufferStack;
-import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.SoleCopyMarker;
 import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.RangeChange;
@@ -66,6 +65,7 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final CatchUpLimiter catchUpLimiter;
+  private final CommitReporter commitReporter;
   private final LeaderTracker leaderTracker;
   private final RoutePublisher routePublisher;
   private final ShardLoop loop;
@@ -107,6 +107,7 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
     leaderTracker =
         new LeaderTracker(
             node, shard.shardId, loop.eventLoop, host.environment.leaderChangeListener());
+    commitReporter = new CommitReporter(shard, node, rows);
     routePublisher = new RoutePublisher(shard.shardId, node, rows, host.directory);
     catchUpLimiter = new CatchUpLimiter(node, host.disk, host.settings);
     followerRepairs =
@@ -260,7 +261,7 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
       leaderTracker.onLeadershipOffered();
     }
     if (message.body() instanceof AppendRequest request && !message.hasEntries()) {
-      reportNewerCommit(message.senderId(), request.commitIndex());
+      commitReporter.reportNewerCommit(message.senderId(), request.commitIndex());
     }
   }
 
@@ -478,25 +479,6 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
   void relocateUnappliedEntries() {
     if (node.getDurableIndex() == node.getLastIndex()) {
       shard.log.relocateTail(node.getAppliedIndex(), host.settings.raft().maxAppendBytes());
-    }
-  }
-
-  /**
-   * Tells a leader of a commit that it does not know, which prevents this deadlock:
-   *
-   * <ol>
-   *   <li>A new leader needs the enlarged quorum to commit, and so to apply, anything.
-   *   <li>One of the voters can acknowledge only after a snapshot.
-   *   <li>It refuses the leader's applied state, which is older than a split or an offer it knows.
-   * </ol>
-   */
-  private void reportNewerCommit(int leaderId, long leaderCommitIndex) {
-    CommittedEntry known =
-        rows.isPresent()
-            ? Records.toCommittedEntry(node.getAppliedMetadata())
-            : shard.log.getHardState().getMinSnapshot();
-    if (known.getIndex() > leaderCommitIndex) {
-      shard.sendMessage(leaderId, PeerMessage.newBuilder().setCommittedEntry(known));
     }
   }
 
