@@ -13,6 +13,8 @@ import dev.tiller.queue.flow.FlowSettings;
 import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -178,11 +180,7 @@ class FlowControlTest {
   @Test
   void amplifyingQueueWaitsForTheAdmissionRate() {
     TestWorker worker = commitOutputs(300, 300);
-    cluster.getShard(DISPATCH).store.setWriteDelayMs(200);
-    for (int sampleCount = 0; sampleCount < 4; sampleCount++) {
-      sendSmallMessage(DISPATCH);
-      cluster.loop.advanceMs(50);
-    }
+    sendUnderWriteDelay(200);
 
     worker.addCredit(5);
     cluster.loop.advanceMs(500);
@@ -190,16 +188,49 @@ class FlowControlTest {
     assertThat(worker.takeGrants()).hasSize(1);
   }
 
+  /** The numbers count commits: amplifying, ordinary, and amplifying again. */
   @ParameterizedTest
-  @CsvSource({"1, 1, 300", "300, 1, 300", "300, 300, 1"})
-  void grantsPayNoExcessUnlessTheLastTwoCommitsAmplified(
-      int firstCount, int secondCount, int thirdCount) {
-    TestWorker worker = commitOutputs(firstCount, secondCount, thirdCount);
+  @CsvSource({"0, 2, 1", "1, 120, 1", "2, 120, 0"})
+  void grantsPayNoExcessForRareAmplifyingCommits(int firstCount, int ordinaryCount, int lastCount) {
+    int[] outputCounts = new int[firstCount + ordinaryCount + lastCount];
+    Arrays.fill(outputCounts, 300);
+    Arrays.fill(outputCounts, firstCount, firstCount + ordinaryCount, 1);
+    TestWorker worker = commitOutputs(outputCounts);
     cluster.getShard(DISPATCH).store.setWritePressure(1);
 
     worker.addCredit(5);
 
     assertThat(worker.takeGrants()).hasSize(5);
+  }
+
+  @Test
+  void grantsPayTheExcessIfEverySecondCommitAmplifies() {
+    TestWorker worker = commitOutputs(300, 1, 300, 1);
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+
+    worker.addCredit(5);
+
+    assertThat(worker.takeGrants()).hasSize(1);
+  }
+
+  /** Three outputs add 4 KiB to a message's cost, and a burst has 16,000 bytes. */
+  @ParameterizedTest
+  @CsvSource({"0, 20", "200, 3"})
+  void amplifyingRunsShortenOnlyWhileAdmissionIsLimited(int writeDelayMs, int expectedLength) {
+    cluster.sendMessages(DISPATCH, "k", Collections.nCopies(60, "x").toArray(String[]::new));
+    TestWorker worker =
+        cluster.subscribeWorker(Subscribe.newBuilder().addQueueIds(DISPATCH).setMaxRunLength(20));
+    for (int runCount = 0; runCount < 2; runCount++) {
+      worker.addCredit(1);
+      worker.commit(worker.takeOnlyGrant(), createOutputs(3 * 20));
+      cluster.loop.advanceMs(1000);
+    }
+    sendUnderWriteDelay(writeDelayMs);
+
+    worker.addCredit(1);
+    cluster.loop.advanceMs(100);
+
+    assertThat(worker.takeOnlyGrant().getMessagesCount()).isEqualTo(expectedLength);
   }
 
   @Test
@@ -284,14 +315,22 @@ class FlowControlTest {
 
   /** Makes one commit for each element, and returns a worker without credit beside ready keys. */
   private TestWorker commitOutputs(int... outputCounts) {
-    cluster.sendToKeys(DISPATCH, "k", 10, 0);
+    cluster.sendToKeys(DISPATCH, "k", outputCounts.length + 8, 0);
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 0);
     for (int outputCount : outputCounts) {
       worker.addCredit(1);
       worker.commit(worker.takeOnlyGrant(), createOutputs(outputCount));
-      cluster.loop.advanceMs(3000);
+      cluster.loop.advanceMs(outputCount > 1 ? 3000 : 10);
     }
     return worker;
+  }
+
+  private void sendUnderWriteDelay(int delayMs) {
+    cluster.getShard(DISPATCH).store.setWriteDelayMs(delayMs);
+    for (int sampleCount = 0; sampleCount < 4; sampleCount++) {
+      sendSmallMessage(DISPATCH);
+      cluster.loop.advanceMs(50);
+    }
   }
 
   private void createTail(long ageMs) {

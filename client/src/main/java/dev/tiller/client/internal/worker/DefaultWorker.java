@@ -81,7 +81,10 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
         new SlowStart(
             context.getLoop(), settings.concurrency(), commitWindow, subscriptions::addCapacity);
     runLengthEstimator =
-        new RunLengthEstimator(context.getTuning().targetRunMs(), settings.maxRunLength());
+        new RunLengthEstimator(
+            context.getTuning().targetRunMs(),
+            settings.maxRunLength(),
+            context.getTuning().commitWindowBytes());
   }
 
   HandlerIsolation getIsolation() {
@@ -258,7 +261,8 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     drainScheduled.set(false);
     for (LeasedRun run = endedExecutions.poll(); run != null; run = endedExecutions.poll()) {
       RunExecution execution = run.getExecution();
-      runLengthEstimator.recordRun(execution.getSucceededCount(), execution.getElapsedNanos());
+      runLengthEstimator.recordRun(
+          execution.getSucceededCount(), execution.getElapsedNanos(), execution.getExcessBytes());
       if (++pendingCommitCount > settings.maxPendingCommits() || isBackPressured()) {
         withheldSlots.add(run.getOrigin());
       } else if (execution.getRejection() != null) {
@@ -270,7 +274,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
       run.onExecutionEnded();
       slowStart.onHandlerEnded(execution);
     }
-    subscriptions.setRunLength(runLengthEstimator.getRunLength());
+    subscriptions.setRunLength(runLengthEstimator.getRunLength(runs.size()));
     subscriptions.allocateCredit();
   }
 

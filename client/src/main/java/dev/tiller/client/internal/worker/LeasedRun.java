@@ -66,6 +66,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
             worker.getExecutorDelay(),
             queue,
             grant,
+            context.getTuning().commitWindowBytes(),
             () -> worker.enqueueEnded(this));
     committer =
         new RunCommitter(context, worker, grant.lease(), origin, execution, this::advanceRun);

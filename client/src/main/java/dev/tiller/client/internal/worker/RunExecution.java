@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.internal.lease.GrantedMessage;
+import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -65,6 +66,7 @@ final class RunExecution {
   private final ExecutorDelay executorDelay;
   private final String queue;
   private final GrantView grant;
+  private final long maxExcessBytes;
   private final Runnable endListener;
   private final StagedTransaction[] transactions;
 
@@ -81,20 +83,26 @@ final class RunExecution {
   private long submittedMs;
   private long startedAtNanos;
   private long elapsedNanos;
+  private long excessBytes;
 
-  /** Creates an execution that runs {@code endListener} once, on any thread. */
+  /**
+   * Creates an execution that runs {@code endListener} once, on any thread. It starts no handler
+   * once {@link #getExcessBytes} has reached {@code maxExcessBytes}.
+   */
   RunExecution(
       WorkerSettings settings,
       EventLoop loop,
       ExecutorDelay executorDelay,
       String queue,
       GrantView grant,
+      long maxExcessBytes,
       Runnable endListener) {
     this.settings = settings;
     this.loop = loop;
     this.executorDelay = executorDelay;
     this.queue = queue;
     this.grant = grant;
+    this.maxExcessBytes = maxExcessBytes;
     this.endListener = endListener;
     transactions = new StagedTransaction[grant.messages().size()];
     state = grant.state();
@@ -164,6 +172,13 @@ final class RunExecution {
     return elapsedNanos;
   }
 
+  /**
+   * After the end, returns the cost of the staged outputs and states less that of their messages.
+   */
+  long getExcessBytes() {
+    return excessBytes;
+  }
+
   private void callHandlers() {
     if (succeededCount == 0) {
       startedAtNanos = loop.getMonotonicNanos();
@@ -179,6 +194,7 @@ final class RunExecution {
   private boolean mayStartHandler() {
     return succeededCount < transactions.length
         && unsuccessfulTransaction == null
+        && excessBytes < maxExcessBytes
         && loop.getMonotonicMs() < startDeadlineMs;
   }
 
@@ -225,6 +241,11 @@ final class RunExecution {
     if (transaction.getDecision() == StagedTransaction.Decision.COMMIT) {
       int index = succeededCount;
       state = transaction.getFinalState();
+      long stateBytes = state != null && transaction.isStateChanged() ? state.getLength() : 0;
+      excessBytes +=
+          WorkCost.computeCost(
+                  transaction.getOutputCount(), transaction.getOutputBytes() + stateBytes)
+              - WorkCost.computeCost(1, grant.messages().get(index).content().getSizeBytes());
       transactions[index] = transaction;
       succeededCount = index + 1;
     } else {

@@ -277,7 +277,10 @@ final class Dispatcher {
 
   private void loadGrant(Attachment attachment, KeyEntry entry) {
     Subscription subscription = attachment.subscription;
-    int maxRunLength = rateLimiter.limitRunLength(entry.queue.queueId, subscription.maxRunLength);
+    int queueId = entry.queue.queueId;
+    int maxRunLength =
+        rateLimiter.limitRunLength(
+            queueId, runtime.flows.limitRunLength(queueId, subscription.maxRunLength));
     RunLoader.Run borrowedRun = loader.borrowRun(entry, maxRunLength);
     if (borrowedRun != null) {
       onRunLoaded(attachment, entry, borrowedRun);

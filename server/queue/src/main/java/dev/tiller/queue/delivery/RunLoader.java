@@ -281,7 +281,7 @@ public final class RunLoader {
 
   private void chargeGrant(KeyEntry entry, int messageCount) {
     long byteCount = (long) messageCount * entry.getMaxMessageBytes();
-    runtime.flows.chargeGrant(entry.queue.queueId, WorkCost.computeCost(messageCount, byteCount));
+    runtime.flows.chargeGrant(entry.queue.queueId, messageCount, byteCount);
   }
 
   private void chargeFlow(KeyEntry entry, int messageCount, long byteCount) {

@@ -113,16 +113,32 @@ public final class ShardFlows {
                 DOWNSTREAM_FACTOR * destinationDelay.getMeanMs(nowMs)));
   }
 
-  /** Charges a grant's {@code costBytes}, and the expected excess of its commit. */
-  public void chargeGrant(int queueId, long costBytes) {
+  /**
+   * Shortens a run so that its commit's expected excess fits in a burst, if the shard's admission
+   * is limited. One commit of several MiB would otherwise exceed the target delay at any rate.
+   */
+  public int limitRunLength(int queueId, int maxRunLength) {
+    long excessBytes =
+        sharedLimit.isLimited() ? getFlows(queueId).prepayments.getExpectedExcessBytes() : 0;
+    return excessBytes == 0
+        ? maxRunLength
+        : (int)
+            Math.min(
+                maxRunLength, Math.max(1, scheduler.getSettings().getBurstBytes() / excessBytes));
+  }
+
+  /** Charges a grant's messages, and the expected excess of its commit. */
+  public void chargeGrant(int queueId, int messageCount, long byteCount) {
     QueueFlows flows = getFlows(queueId);
-    flows.deliveries.chargeCost(costBytes + flows.prepayments.prepayCommit());
+    flows.deliveries.chargeCost(
+        WorkCost.computeCost(messageCount, byteCount)
+            + flows.prepayments.prepayCommit(messageCount));
   }
 
   /** Charges a commit that costs at most a little more than its grant. */
-  public void chargeOrdinaryCommit(int queueId, long excessBytes) {
+  public void chargeOrdinaryCommit(int queueId, int messageCount, long excessBytes) {
     QueueFlows flows = getFlows(queueId);
-    flows.prepayments.reset();
+    flows.prepayments.recordOrdinaryCommit(messageCount);
     if (excessBytes > 0) {
       flows.deliveries.chargeCost(excessBytes);
     }
@@ -132,10 +148,10 @@ public final class ShardFlows {
    * Makes the write pressure slow a queue's deliveries in full, until the queue is idle. Returns
    * the part of {@code excessBytes} that no grant has paid, which the caller must charge.
    */
-  public long settleAmplifyingCommit(int queueId, long excessBytes) {
+  public long settleAmplifyingCommit(int queueId, int messageCount, long excessBytes) {
     QueueFlows flows = getFlows(queueId);
     flows.amplifying = true;
-    return flows.prepayments.settleCommit(excessBytes);
+    return flows.prepayments.settleCommit(messageCount, excessBytes);
   }
 
   /** Charges the local outputs of a commit, and passes the pressure of all to its queue. */

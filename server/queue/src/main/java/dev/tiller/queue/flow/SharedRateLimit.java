@@ -88,6 +88,10 @@ final class SharedRateLimit {
     return new Share(onAdmitted);
   }
 
+  boolean isLimited() {
+    return isLimited;
+  }
+
   private int getWaitingCount() {
     return sparseShares.size() + indebtedShares.size();
   }

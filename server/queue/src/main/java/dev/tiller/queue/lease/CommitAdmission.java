@@ -30,7 +30,7 @@ final class CommitAdmission {
     if (excessBytes > runtime.sizes.smallSendBytes()) {
       return false;
     }
-    runtime.flows.chargeOrdinaryCommit(entry.queue.queueId, excessBytes);
+    runtime.flows.chargeOrdinaryCommit(entry.queue.queueId, commit.messageCount(), excessBytes);
     return true;
   }
 
@@ -42,7 +42,7 @@ final class CommitAdmission {
     }
     long excessBytes =
         runtime.flows.settleAmplifyingCommit(
-            entry.queue.queueId, computeExcessBytes(entry, commit));
+            entry.queue.queueId, commit.messageCount(), computeExcessBytes(entry, commit));
     TokenBucket flow = runtime.flows.getDeliveryFlow(entry.queue.queueId);
     long maxWaitMs = Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.lease()) / 2);
     if (excessBytes <= runtime.sizes.smallSendBytes() || flow.isOpen() || maxWaitMs <= 0) {
