@@ -7,16 +7,21 @@
 **Fix.** An open without a ticket is conditional: the shard executes it only if the name does not exist, or `previous_epoch` is its current epoch. No later open can then have happened.
 A redrive without a cursor moves nothing. Both otherwise get 428, and the redrive's `retry_url` has a first cursor as its ticket, so [its copies repeat the same steps](repeated-redrive.md).
 
+That cursor was at first only a random ID, and each shard chose its cutoff on first use. A second model tester held the guarded request back, and it moved 20 later dead letters.
+Issuing a first cursor now has every shard of the queue store its cutoff under that ID, and the cursor itself carries the first shard's. This covers `"max_messages": 0` too.
+
 | Rejected option | Reason |
 |---|---|
 | A ticket for every open | A first use and an ordinary restart would need two requests. |
+| A time in the redrive's ticket | With a slow gateway's clock, a redrive would complete and leave messages. |
 | The gateway reads the name's epoch | A producer's token need not have the right to read it. |
 | The ticket of a first creation | A leader of 0.5.0 would refuse every first open during the upgrade. |
 
 **Cost.** The field `OpenSession.requires_current_epoch`, which a leader of 0.5.0 ignores. A raw caller must follow `retry_url` if it redrives without a cursor, or reopens a name without its current epoch.
+A first cursor takes one logged request per shard, and fails while one of them is unavailable. A gateway of 0.5.0 refuses a redrive's `ticket`, but accepts a `cursor`.
 The clients and the console already send tickets and cursors. A redrive that only skips keys now always answers 200 with an `error`, as it did with a cursor.
 
-**Remaining.** A redrive's receipts last 10 minutes, and a later copy is a new redrive. A copy of a retry of all parked keys gives those that were parked since their attempts again.
+**Remaining.** A shard keeps a redrive's cutoff for 10 minutes, so a later copy gets new ones beyond the queue's first shard. So it does in the shards that the first cursor had no time to reach, and below feature level 5. A copy of a retry of all parked keys gives those that were parked since their attempts again.
 A copy of a name's first open creates it again after its deletion. None loses or repeats a message.
 
-**Tests.** In `HttpLateRequestTest`, `copyOfAnOpenDoesNotFenceALaterOne` and `copyOfARedriveMovesNoLaterMessage`, which were expected to fail before.
+**Tests.** In `HttpLateRequestTest`, `copyOfAnOpenDoesNotFenceALaterOne` and `copyOfARedriveMovesNoLaterMessage`, which were expected to fail before. `RedriveScenarioTest.firstCursorMovesNoLaterMessageOfAnyShard`.

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * What a redrive moves.
  *
  * @param targetQueue the destination, or null for the queue in which each message failed
- * @param maxCount the most messages to move
+ * @param maxCount the most messages to move. With 0, a new redrive only fixes its cutoff and
+ *     returns a cursor.
  * @param cursor from {@link RedriveResult#cursor} to continue a redrive, or null to start one
  * @param timeout limits the whole call, which starts no step in its second half; null is no limit
  */

@@ -21,6 +21,7 @@ import dev.tiller.protocol.wire.ShardAdminResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,13 @@ final class Redrive {
           try {
             names.forEach(name -> checkQueueExists(name, queueIds.applyAsInt(name)));
             targetQueueId = targetQueue == null ? 0 : queueIds.applyAsInt(targetQueue);
-            startStep(decodeCursor(options.cursor(), queueIds.applyAsInt(deadLetterQueue)));
+            AdminCursor cursor =
+                decodeCursor(options.cursor(), queueIds.applyAsInt(deadLetterQueue));
+            if (options.cursor() == null && options.maxCount() == 0) {
+              storeCutoffs(cursor, cursor);
+            } else {
+              startStep(cursor);
+            }
           } catch (TillerException refusal) {
             // The cursor may belong to a newer queue than the one that the broker knows.
             if (!operation.tryVerifyNames()) {
@@ -71,18 +78,53 @@ final class Redrive {
         });
   }
 
+  /**
+   * Has each shard from {@code entry} on store its cutoff under the redrive's ID, so that a late
+   * request with {@code firstCursor} moves no later message. A step without a token moves nothing.
+   */
+  private void storeCutoffs(AdminCursor entry, AdminCursor firstCursor) {
+    sendStep(
+        entry,
+        firstCursor,
+        response -> {
+          AdminCursor next = response.getNextCursor();
+          AdminCursor result = firstCursor.getRedriveCutoff() == 0 ? next : firstCursor;
+          long endKey = next.getRedriveEndKey();
+          if (endKey > entry.getRouteKey()
+              && endKey < RouteKeys.getQueueEnd(RouteKeys.getQueueId(entry.getRouteKey()))
+              && hasTimeForStep()) {
+            storeCutoffs(entry.toBuilder().setRouteKey(endKey).build(), result);
+          } else {
+            completeOperation(result);
+          }
+        });
+  }
+
   private void startStep(AdminCursor cursor) {
-    long remainingMs = timeoutMs - (context.getMonotonicMs() - startMs);
-    if (movedCount >= options.maxCount() || remainingMs <= timeoutMs / 2) {
+    if (movedCount < options.maxCount() && hasTimeForStep()) {
+      sendStep(cursor, cursor, this::onStepCompleted);
+    } else {
       completeOperation(cursor);
-      return;
     }
+  }
+
+  private boolean hasTimeForStep() {
+    return getRemainingMs() > timeoutMs / 2;
+  }
+
+  private long getRemainingMs() {
+    return timeoutMs - (context.getMonotonicMs() - startMs);
+  }
+
+  /** If the step fails, the operation ends with {@code resumeCursor}. */
+  private void sendStep(
+      AdminCursor cursor, AdminCursor resumeCursor, Consumer<ShardAdminResponse> onCompleted) {
     RedriveMessages.Builder step =
         RedriveMessages.newBuilder()
             .setTargetQueueId(targetQueueId)
             .setMaxCount((int) Math.min(options.maxCount() - movedCount, Integer.MAX_VALUE));
     RetryingRequest.Callback onSuccess =
-        operation.afterWrite(response -> onStepCompleted(response.getShardAdmin()));
+        operation.afterWrite(response -> onCompleted.accept(response.getShardAdmin()));
     context
         .getRouter()
         .callKey(
@@ -90,10 +132,10 @@ final class Redrive {
             Request.newBuilder()
                 .setShardAdmin(
                     ShardAdminRequest.newBuilder().setCursor(cursor).setRedriveMessages(step)),
-            Math.min(remainingMs, context.getSettings().requestTimeoutMs()),
+            Math.min(getRemainingMs(), context.getSettings().requestTimeoutMs()),
             (response, earlierOutcomeUnknown) -> {
               if (response.hasFailure()) {
-                onStepFailed(cursor, response.getFailure(), earlierOutcomeUnknown);
+                onStepFailed(cursor, resumeCursor, response.getFailure(), earlierOutcomeUnknown);
               } else {
                 onSuccess.onOutcome(response, earlierOutcomeUnknown);
               }
@@ -117,7 +159,8 @@ final class Redrive {
     }
   }
 
-  private void onStepFailed(AdminCursor cursor, Failure cause, boolean earlierOutcomeUnknown) {
+  private void onStepFailed(
+      AdminCursor cursor, AdminCursor resumeCursor, Failure cause, boolean earlierOutcomeUnknown) {
     if (cause.getCode() == FailureCode.QUEUE_NOT_FOUND
         && cursor.getRedriveCutoff() == 0
         && movedCount + skippedCount == 0
@@ -129,7 +172,7 @@ final class Redrive {
         cursor.getRedriveToken() == 0
             ? Errors.toReadException(cause)
             : Errors.toException(cause, earlierOutcomeUnknown);
-    completeOperation(cursor);
+    completeOperation(resumeCursor);
   }
 
   private void completeOperation(@Nullable AdminCursor cursor) {

@@ -243,7 +243,9 @@ public final class RepairApi {
         .thenCompose(
             result ->
                 CompletableFuture.failedFuture(
-                    request.createGuardRequired(requireNonNull(result.cursor()))));
+                    result.failure() != null
+                        ? result.failure()
+                        : request.createGuardRequired(requireNonNull(result.cursor()))));
   }
 
   private static CompletableFuture<RedriveResult> startRedrive(

@@ -11,15 +11,45 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 class RedriveScenarioTest {
   private static final String DEAD = "dead";
   private static final int OUTAGE_MS = 9000;
+
+  @ScenarioTest
+  void firstCursorMovesNoLaterMessageOfAnyShard(Pipeline pipeline) {
+    int queueId =
+        pipeline.awaitResult(pipeline.getAdmin().createQueue(DEAD, QueueOptions.DEFAULT)).id();
+    pipeline.awaitResult(
+        pipeline
+            .getAdmin()
+            .splitShard(pipeline.findShard(DEAD).shardId(), RouteKeys.ofHash(queueId, 1 << 31)));
+    Runnable sender =
+        () ->
+            IntStream.range(0, 20)
+                .forEach(index -> pipeline.saveMessage(Message.of(DEAD, "k" + index, new byte[1])));
+    sender.run();
+    MessageAdmin admin = pipeline.getAdmin().getMessageAdmin();
+    RedriveOptions options = RedriveOptions.DEFAULT.withTargetQueue(INPUT);
+    RedriveResult first =
+        pipeline.awaitResult(admin.redriveMessages(DEAD, options.withMaxCount(0), count -> {}));
+    sender.run();
+    pipeline.replaceLeader(DEAD);
+
+    RedriveResult late =
+        pipeline.awaitResult(
+            admin.redriveMessages(DEAD, options.withCursor(first.cursor()), count -> {}));
+
+    assertThat(first.movedCount()).isZero();
+    assertThat(late).isEqualTo(new RedriveResult(20, 0, null, null));
+  }
 
   @ScenarioTest
   void continuationCountsTheStepWhoseReplyWasLostBeforeAFailover(Pipeline pipeline) {
