@@ -223,15 +223,15 @@ final class CatalogPlan {
             otherFilters.putAll(changedFilters);
             changedFilters.clear();
           }
-          Supplier<CompletableFuture<?>> write =
-              () -> admin.getTopicAdmin().putSubscription(name, queue, filter, otherFilters);
+          TopicAdmin topics = admin.getTopicAdmin();
           addStep(
               "subscription",
               name + "/" + queue,
               current.get(queue),
               new CatalogFile.Subscription(filter),
-              write,
-              write);
+              () -> topics.putSubscription(name, queue, filter, otherFilters),
+              // Unlike a put, it cannot undo a change that followed the plan's read.
+              () -> topics.createSubscription(name, queue, filter));
         });
   }
 

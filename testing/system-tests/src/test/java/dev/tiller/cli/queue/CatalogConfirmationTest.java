@@ -67,6 +67,22 @@ class CatalogConfirmationTest {
   }
 
   @Test
+  void confirmationOfASubscriptionUndoesNoLaterChange() throws IOException {
+    String catalog = "{'topics': [{'name': 'events', 'subscriptions': [{'queue': 'billing'}]}]}";
+    applyCatalog("{'queues': [{'name': 'billing'}]}");
+    applyCatalog(catalog);
+    CatalogPlan.Step confirmation = planCatalog(catalog).get(1);
+    Map<String, String> filter = Map.of("type", "arrived");
+    admin.getTopicAdmin().putSubscription("events", "billing", filter).join();
+
+    assertThatThrownBy(() -> confirmation.write().get().join()).hasMessageContaining("CONFLICT");
+
+    assertThat(
+            admin.getTopicAdmin().getTopic("events").join().subscriptions().get(0).headerEquals())
+        .isEqualTo(filter);
+  }
+
+  @Test
   void newTopicAcceptsNoSendBeforeItHasItsSubscriptions() throws IOException {
     applyCatalog("{'queues': [{'name': 'billing'}]}");
 
