@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimerTest {
   private final TestCluster cluster = new TestCluster(TINY_SIZES, 1 << 20);
@@ -340,6 +341,21 @@ class TimerTest {
     Grant grant = worker.takeOnlyGrant();
     assertThat(grant.getTimerName()).isEqualTo("deadline");
     assertThat(grant.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A queue has one order of ready keys, and a timer in it ends the subscription",
+      withExceptions = AssertionError.class)
+  void workerThatKnowsNoTimersGetsTheMessageOfAKeyBehindOne() {
+    commitTimers("k", setTimer("k", "deadline", 100));
+    failOver(0);
+    cluster.loop.advanceMs(200);
+    cluster.sendMessages(DISPATCH, "other", "ordinary");
+
+    TestWorker oldWorker = cluster.subscribeWorker(DISPATCH, 1);
+
+    assertThat(TestWorker.getBodies(oldWorker.takeGrants())).containsExactly("ordinary");
   }
 
   @Test
