@@ -14,7 +14,10 @@ Sequences are taken back only after a definite refusal of the only send in fligh
 | Hold the row, as [for a quota](relay-stalls-on-a-quota.md) | A backlog that workers clear would need an operator, and so would a general overload, which has the same code. |
 | Blame the first row of a refused batch | The batch is refused as a whole, so that row may belong to a healthy queue. |
 
-A second model tester stopped the relay with a full quota that also covered `outbox.refused`. Such a notice is postponed in the same way.
+**The first version starved a queue**, as a second model tester found: one with a `max_depth` of 20 got 4 rows per second, since single sends filled it and each refusal postponed it again.
+A queue that has accepted a row of the batch is now left to the producer's retries.
+
+That tester also stopped the relay with a full quota that also covered `outbox.refused`. Such a notice is postponed in the same way.
 
 **Remaining.** A queue that is full but drains within the send timeout still slows the others to its rate, as it does for any producer.
 

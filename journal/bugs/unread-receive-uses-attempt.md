@@ -16,6 +16,7 @@ The thread only performs the HTTP exchange. The choice of the broker, failover, 
 The main thread sends a request itself if the thread is missing, as in a bundle, or if the thread's connection fails at once, as when the application has patched only its own `http` module.
 
 **Cost.** Two messages between threads for each receive, and one copy of its response. The thread starts with a client's first worker instead of its first lease, and has connections of its own.
+On a loaded machine, in three alternating runs, a worker with a concurrency of 1 made 403 to 603 commits/s instead of 555 to 721, with 0.2 to 0.4 ms more CPU time each. With a concurrency of 256, the difference was within the noise.
 HTTP instrumentation of the main thread no longer sees receives.
 
 **Test.** `renewal-thread.test.js`.

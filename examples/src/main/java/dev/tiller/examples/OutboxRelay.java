@@ -65,6 +65,8 @@ public final class OutboxRelay {
   private static final Duration SEND_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration POSTPONEMENT = Duration.ofSeconds(10);
+  private static final Set<ErrorCode> NOTICE_REFUSALS =
+      Set.of(ErrorCode.QUOTA_EXCEEDED, ErrorCode.PERMISSION_DENIED);
   private static final Set<ErrorCode> ROW_REFUSALS =
       Set.of(
           ErrorCode.QUEUE_NOT_FOUND,
@@ -400,12 +402,14 @@ public final class OutboxRelay {
       if (rows == null) {
         return;
       }
+      Set<String> savedQueues = new HashSet<>();
       for (PendingRow row : rows) {
         try {
           awaitResult(row.result().get());
           savedSequence = row.sequence();
+          savedQueues.add(row.queue());
         } catch (TillerException failure) {
-          handleFailure(producer, row, failure);
+          handleFailure(producer, row, failure, savedQueues.contains(row.queue()));
           return;
         }
       }
@@ -484,10 +488,15 @@ public final class OutboxRelay {
     return !updateCounter(RENEW_LEASE, counterVersion).isEmpty();
   }
 
-  private void handleFailure(NamedProducer producer, PendingRow row, TillerException failure)
+  private void handleFailure(
+      NamedProducer producer, PendingRow row, TillerException failure, boolean hasQueueProgressed)
       throws SQLException {
-    if (failure.getCode() == ErrorCode.OVERLOADED
-        || (row.isNotice() && failure.getCode() == ErrorCode.QUOTA_EXCEEDED)) {
+    boolean isOverloaded = failure.getCode() == ErrorCode.OVERLOADED;
+    if (isOverloaded && sendsSingly && hasQueueProgressed) {
+      // The producer's retries follow the queue's workers, which a postponement would starve.
+      LOGGER.info("A queue is full but accepts rows: " + failure.getDetail());
+      sendsSingly = false;
+    } else if (isOverloaded || (row.isNotice() && NOTICE_REFUSALS.contains(failure.getCode()))) {
       if (sendsSingly) {
         LOGGER.warning("Postponing a queue's rows after " + failure);
         executeSql(UNNUMBER_ROWS, row.sequence() - 1, counterVersion);

@@ -296,6 +296,9 @@ class OutboxRelayTest extends OutboxFixture {
     awaitOutboxSize(3);
     assertStoredRows(QUEUE, 5);
 
+    // Room for one row ends the postponement, and the others then wait in the producer.
+    admin.updateQueue("full", QueueOptions.DEFAULT.withMaxDepth(2)).join();
+    awaitLogLine("is full but accepts rows");
     admin.updateQueue("full", QueueOptions.DEFAULT.withMaxDepth(0)).join();
     awaitOutboxSize(0);
     assertStoredRows("full", 3);
