@@ -7,7 +7,8 @@
 **Fix.** `ListenerClassScanner` finds the listener classes in the application's auto-configuration packages. A lazy bean is created at startup if one of them, which no bean declares, has its declared type as a supertype.
 
 **The first version broke valid applications**, as a second model tester found. It took a JDK proxy or an alias of a listener for another listener, and ended the start if an unrelated lazy bean of a supertype failed.
-`HiddenListenerFinder` now skips the classes that other beans declare, starts each object once, compares type arguments, and only logs such a failure.
+`HiddenListenerFinder` now skips the classes that other beans declare, starts each object once, compares type arguments, and only logs such a failure if other beans have every listener class that this one could have.
+That tester then found that a generic listener class was skipped, and that a generic interface's method could not be called through a JDK proxy. Both are fixed.
 
 | Rejected option | Reason |
 |---|---|

@@ -11,7 +11,10 @@
 
 **Rejected.** Rolling back whenever any advice repeats a call. An aspect that calls a method once per tenant would lose outputs. So the advice's class or aspect must have "retry" in its name.
 
-**Remaining.** If the last call fails without an exception, its outputs stay, and the listener must throw.
+A future that has already failed when it is returned is rolled back like an exception.
+
+**Open.** If the advice rejects the last call's result and calls a fallback, both calls' outputs are committed. Resilience4j does both inside one aspect and calls the fallback on the target, so no interceptor sees either.
+`callWhoseResultAFallbackReplacesKeepsNoOutput` is expected to fail.
 
 **Cost.** One small map for each call of a proxied method that has a `Transaction`.
 

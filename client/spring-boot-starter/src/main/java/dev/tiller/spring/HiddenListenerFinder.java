@@ -2,6 +2,7 @@ package dev.tiller.spring;
 
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -41,11 +42,12 @@ final class HiddenListenerFinder {
   /** Returns the classes by bean name, with one name for each object. */
   Map<String, Class<?>> findHiddenClasses() {
     Map<String, Object> instances = new LinkedHashMap<>();
+    Map<String, BeansException> failures = new LinkedHashMap<>();
     for (String name : declaredTypes.keySet().stream().filter(this::mayHideListener).toList()) {
       try {
         instances.put(name, beans.getBean(name));
       } catch (BeansException failure) {
-        LOG.warn("Cannot create the lazy bean " + name + ", which may be a listener", failure);
+        failures.put(name, failure);
       }
     }
     Set<Object> targets = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -60,22 +62,44 @@ final class HiddenListenerFinder {
                 classes.put(entry.getKey(), type);
               }
             });
+    failures.forEach((name, failure) -> checkFailure(name, failure, classes.values()));
     return classes;
+  }
+
+  /** Throws {@code failure} unless other beans have every listener class that this one may have. */
+  private void checkFailure(
+      String name, BeansException failure, Collection<Class<?>> foundClasses) {
+    if (!foundClasses.containsAll(listPossibleListenerClasses(name))) {
+      throw failure;
+    }
+    LOG.warn("Cannot create the lazy bean " + name + ", which may be a listener", failure);
   }
 
   private boolean mayHideListener(String name) {
     if (beans.containsSingleton(name)) {
       return Proxy.isProxyClass(declaredTypes.getOrDefault(name, Object.class));
     }
+    return !listPossibleListenerClasses(name).isEmpty();
+  }
+
+  private List<Class<?>> listPossibleListenerClasses(String name) {
     if (!beans.containsBeanDefinition(name)) {
-      return false;
+      return List.of();
     }
     BeanDefinition definition = beans.getMergedBeanDefinition(name);
-    ResolvableType type = definition.getResolvableType();
-    return definition.isSingleton()
-        && definition.getFactoryMethodName() != null
-        && undeclaredListenerClasses.get().stream()
-            .anyMatch(listener -> type.isAssignableFrom(ResolvableType.forClass(listener)));
+    if (!definition.isSingleton() || definition.getFactoryMethodName() == null) {
+      return List.of();
+    }
+    return undeclaredListenerClasses.get().stream()
+        .filter(listener -> isSupertype(definition.getResolvableType(), listener))
+        .toList();
+  }
+
+  /** A generic {@code listener} may have any type arguments. */
+  private static boolean isSupertype(ResolvableType type, Class<?> listener) {
+    return listener.getTypeParameters().length == 0
+        ? type.isAssignableFrom(ResolvableType.forClass(listener))
+        : type.resolve() != null && type.toClass().isAssignableFrom(listener);
   }
 
   private List<Class<?>> findUndeclaredListenerClasses() {

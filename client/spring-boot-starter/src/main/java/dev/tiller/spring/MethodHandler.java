@@ -27,9 +27,10 @@ final class MethodHandler implements Handler {
   MethodHandler(Object bean, Method declaredMethod) {
     ListenerProxies.prepareProxies(bean, declaredMethod);
     this.bean = bean;
-    method = AopUtils.selectInvocableMethod(declaredMethod, bean.getClass());
+    method = selectInvocableMethod(bean, declaredMethod);
     ReflectionUtils.makeAccessible(method);
-    arguments = Stream.of(method.getParameterTypes()).map(MethodHandler::selectArgument).toList();
+    arguments =
+        Stream.of(declaredMethod.getParameterTypes()).map(MethodHandler::selectArgument).toList();
   }
 
   @Override
@@ -43,6 +44,21 @@ final class MethodHandler implements Handler {
     } catch (InvocationTargetException failure) {
       ReflectionUtils.rethrowException(failure.getTargetException());
     }
+  }
+
+  /** A JDK proxy has only the erased method of a generic interface. */
+  private static Method selectInvocableMethod(Object bean, Method declaredMethod) {
+    if (AopUtils.isJdkDynamicProxy(bean)) {
+      Class<?> targetClass = ListenerProxies.findTargetClass(bean);
+      for (Class<?> type : bean.getClass().getInterfaces()) {
+        for (Method candidate : type.getMethods()) {
+          if (AopUtils.getMostSpecificMethod(candidate, targetClass).equals(declaredMethod)) {
+            return candidate;
+          }
+        }
+      }
+    }
+    return AopUtils.selectInvocableMethod(declaredMethod, bean.getClass());
   }
 
   private static Argument selectArgument(Class<?> type) {

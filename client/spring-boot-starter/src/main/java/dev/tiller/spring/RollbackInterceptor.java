@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.aopalliance.aop.Advice;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -68,7 +69,12 @@ record RollbackInterceptor(
         if (argument instanceof RevertibleTransaction transaction) {
           Runnable rollback = startCall((ProxyMethodInvocation) invocation, transaction);
           try {
-            return invocation.proceed();
+            Object result = invocation.proceed();
+            if (result instanceof CompletableFuture<?> future
+                && future.isCompletedExceptionally()) {
+              rollback.run();
+            }
+            return result;
           } catch (Throwable failure) {
             rollback.run();
             throw failure;

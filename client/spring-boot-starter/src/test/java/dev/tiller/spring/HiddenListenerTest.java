@@ -1,11 +1,14 @@
 package dev.tiller.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.junit.EmbeddedBroker;
 import dev.tiller.junit.TillerExtension;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,16 +79,65 @@ class HiddenListenerTest {
     }
   }
 
+  static class HasGenericListener {
+    static class Listener<T> implements Supplier<T> {
+      @TillerListener("orders")
+      void ignoreOrder() {}
+
+      @Override
+      public T get() {
+        throw new UnsupportedOperationException();
+      }
+    }
+
+    @Bean
+    @Lazy
+    Supplier<String> createListener() {
+      return new Listener<>();
+    }
+  }
+
+  static class HasOnlyProxy {
+    @Bean
+    Object createProxy() {
+      return new ProxyFactory(new Orders()).getProxy();
+    }
+  }
+
+  static class HasFailingListener {
+    @Bean
+    @Lazy
+    IntSupplier createOrders() {
+      throw new IllegalStateException("no database");
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(classes = {HasViews.class, HasOnlySupertypes.class})
+  @ValueSource(
+      classes = {
+        HasViews.class,
+        HasOnlySupertypes.class,
+        HasGenericListener.class,
+        HasOnlyProxy.class
+      })
   void listenerGetsOneWorker(Class<?> configuration, EmbeddedBroker broker) {
-    try (ConfigurableApplicationContext context =
-        new SpringApplicationBuilder(TillerListenerTest.Application.class, configuration)
-            .bannerMode(Banner.Mode.OFF)
-            .properties("tiller.bootstrap=" + broker.getBootstrap(), "logging.level.root=off")
-            .run()) {
+    try (ConfigurableApplicationContext context = startApplication(configuration, broker)) {
       assertThat(context.getBean(TillerListeners.class).getWorkers()).hasSize(1);
       assertThat(context.getBeanFactory().containsSingleton("createUnrelatedBean")).isFalse();
     }
+  }
+
+  @Test
+  void failureOfTheOnlyBeanThatMayBeAListenerEndsTheStart(EmbeddedBroker broker) {
+    assertThatThrownBy(() -> startApplication(HasFailingListener.class, broker).close())
+        .hasRootCauseMessage("no database");
+  }
+
+  private static ConfigurableApplicationContext startApplication(
+      Class<?> configuration, EmbeddedBroker broker) {
+    return new SpringApplicationBuilder(TillerListenerTest.Application.class, configuration)
+        .bannerMode(Banner.Mode.OFF)
+        .properties("tiller.bootstrap=" + broker.getBootstrap(), "logging.level.root=off")
+        .run();
   }
 }

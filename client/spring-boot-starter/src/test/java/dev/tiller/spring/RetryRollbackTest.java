@@ -9,10 +9,12 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.aopalliance.aop.Advice;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.aop.framework.ProxyFactory;
 
@@ -34,6 +36,12 @@ class RetryRollbackTest {
     public boolean runStep(T transaction) {
       ((Transaction) transaction).send("output" + ++callCount, null, new byte[0]);
       return callCount % 2 == 0;
+    }
+
+    @Bulkhead(fallbackMethod = "ignoreFailure")
+    public CompletableFuture<Void> failStepInFuture(Transaction transaction) {
+      transaction.send("failed", null, new byte[0]);
+      return CompletableFuture.failedFuture(new IllegalStateException("the method fails"));
     }
 
     @Bulkhead(fallbackMethod = "ignoreFailure")
@@ -102,6 +110,33 @@ class RetryRollbackTest {
     createBean(fallback).failStep(transaction);
 
     assertThat(outputQueues).isEmpty();
+  }
+
+  @Test
+  void callThatReturnsAFailedFutureKeepsNoOutput() {
+    assertThat(
+            createBean((MethodInterceptor) MethodInvocation::proceed).failStepInFuture(transaction))
+        .isCompletedExceptionally();
+
+    assertThat(outputQueues).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the advice knows that it has rejected the result and called a fallback",
+      withExceptions = AssertionError.class)
+  void callWhoseResultAFallbackReplacesKeepsNoOutput() {
+    MethodInterceptor fallback =
+        invocation -> invocation.proceed().equals(true) ? true : runFallback();
+
+    createBean(fallback).runStep(transaction);
+
+    assertThat(outputQueues).containsExactly("fallback");
+  }
+
+  private boolean runFallback() {
+    transaction.send("fallback", null, new byte[0]);
+    return true;
   }
 
   private static BillingStep createBean(Advice... adviceChain) {
