@@ -348,9 +348,11 @@ class TimerTest {
       value = "A queue has one order of ready keys, and a timer in it ends the subscription",
       withExceptions = AssertionError.class)
   void workerThatKnowsNoTimersGetsTheMessageOfAKeyBehindOne() {
-    commitTimers("k", setTimer("k", "deadline", 100));
+    for (String key : List.of("a", "b", "c")) {
+      commitTimers(key, setTimer(key, "deadline", 100));
+    }
     failOver(0);
-    cluster.loop.advanceMs(200);
+    cluster.loop.advanceMs(1000);
     cluster.sendMessages(DISPATCH, "other", "ordinary");
 
     TestWorker oldWorker = cluster.subscribeWorker(DISPATCH, 1);
