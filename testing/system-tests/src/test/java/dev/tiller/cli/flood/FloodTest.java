@@ -177,7 +177,10 @@ class FloodTest {
     Leaders.moveAllLeaders(client, leader);
     try (Flood flood =
         new Flood(
-            payloads, EnumSet.complementOf(EnumSet.of(Flood.Behavior.DISCONNECTS)), copyCount)) {
+            leader,
+            payloads,
+            EnumSet.complementOf(EnumSet.of(Flood.Behavior.DISCONNECTS)),
+            copyCount)) {
       String summary = smallClient.processMessages(FLOOD_DURATION);
       if (System.getProperty("flood.seconds") != null) {
         System.out.println(name + ": " + summary);
