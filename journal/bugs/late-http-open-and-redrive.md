@@ -9,6 +9,7 @@ A redrive without a cursor moves nothing. Both otherwise get 428, and the redriv
 
 That cursor was at first only a random ID, and each shard chose its cutoff on first use. A second model tester held the guarded request back, and it moved 20 later dead letters.
 Issuing a first cursor now has every shard of the queue store its cutoff under that ID, and the cursor itself carries the first shard's. This covers `"max_messages": 0` too.
+The cursor has no step's token. With one, the shard skipped its check of the target, and that tester saw it skip all messages for a queue that it did not know yet.
 
 | Rejected option | Reason |
 |---|---|
@@ -24,4 +25,4 @@ The clients and the console already send tickets and cursors. A redrive that onl
 **Remaining.** A shard keeps a redrive's cutoff for 10 minutes, so a later copy gets new ones beyond the queue's first shard. So it does in the shards that the first cursor had no time to reach, and below feature level 5. A copy of a retry of all parked keys gives those that were parked since their attempts again.
 A copy of a name's first open creates it again after its deletion. None loses or repeats a message.
 
-**Tests.** In `HttpLateRequestTest`, `copyOfAnOpenDoesNotFenceALaterOne` and `copyOfARedriveMovesNoLaterMessage`, which were expected to fail before. `RedriveScenarioTest.firstCursorMovesNoLaterMessageOfAnyShard`.
+**Tests.** In `HttpLateRequestTest`, `copyOfAnOpenDoesNotFenceALaterOne` and `copyOfARedriveMovesNoLaterMessage`, which were expected to fail before. `RedriveScenarioTest.firstCursorMovesNoLaterMessageOfAnyShard` and `firstCursorWaitsUntilTheShardKnowsANewTarget`.

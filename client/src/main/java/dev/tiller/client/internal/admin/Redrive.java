@@ -88,7 +88,11 @@ final class Redrive {
         firstCursor,
         response -> {
           AdminCursor next = response.getNextCursor();
-          AdminCursor result = firstCursor.getRedriveCutoff() == 0 ? next : firstCursor;
+          // Without a token, the first step has the shard check a target that is named only then.
+          AdminCursor result =
+              firstCursor.getRedriveCutoff() == 0
+                  ? next.toBuilder().clearRedriveToken().build()
+                  : firstCursor;
           long endKey = next.getRedriveEndKey();
           if (endKey > entry.getRouteKey()
               && endKey < RouteKeys.getQueueEnd(RouteKeys.getQueueId(entry.getRouteKey()))
@@ -162,7 +166,7 @@ final class Redrive {
   private void onStepFailed(
       AdminCursor cursor, AdminCursor resumeCursor, Failure cause, boolean earlierOutcomeUnknown) {
     if (cause.getCode() == FailureCode.QUEUE_NOT_FOUND
-        && cursor.getRedriveCutoff() == 0
+        && cursor.getRedriveToken() == 0
         && movedCount + skippedCount == 0
         && operation.tryVerifyNames()) {
       return;

@@ -52,6 +52,26 @@ class RedriveScenarioTest {
   }
 
   @ScenarioTest
+  void firstCursorWaitsUntilTheShardKnowsANewTarget(Pipeline pipeline) {
+    pipeline.awaitResult(pipeline.getAdmin().createQueue(DEAD, QueueOptions.DEFAULT));
+    MessageAdmin admin = pipeline.getAdmin().getMessageAdmin();
+    RedriveOptions start = RedriveOptions.DEFAULT.withMaxCount(0);
+    for (int index = 0; index < 12; index++) {
+      pipeline.replaceLeader(DEAD);
+      pipeline.saveMessage(Message.of(DEAD, KEY, new byte[1]));
+      String cursor =
+          pipeline.awaitResult(admin.redriveMessages(DEAD, start, count -> {})).cursor();
+      String target = "target" + index;
+      pipeline.awaitResult(pipeline.getAdmin().createQueue(target, QueueOptions.DEFAULT));
+
+      RedriveOptions options = RedriveOptions.DEFAULT.withTargetQueue(target).withCursor(cursor);
+
+      assertThat(pipeline.awaitResult(admin.redriveMessages(DEAD, options, count -> {})))
+          .isEqualTo(new RedriveResult(1, 0, null, null));
+    }
+  }
+
+  @ScenarioTest
   void continuationCountsTheStepWhoseReplyWasLostBeforeAFailover(Pipeline pipeline) {
     pipeline.awaitResult(pipeline.getAdmin().createQueue(DEAD, QueueOptions.DEFAULT));
     Stream.of("a", "b", "c")
