@@ -74,7 +74,7 @@ final class LoopIo {
     waits = new WaitSampler(eventLoop, host.waitLog);
     drainLimits = new DrainLimits(host.settings.raft().electionTicks());
     outbox = new PeerSendQueue(host, loopIndex);
-    sendPermits = new SendPermits(this, outbox);
+    sendPermits = new SendPermits(eventLoop, outbox, host.settings.raft().maxAppendBytes());
     readStalls = new ReadStallDetector(host.settings.tickMs(), host.readGraceDeadlineMs);
     reads =
         new ReadBatcher(

@@ -24,6 +24,7 @@ import dev.tiller.shard.mutation.Merge;
 import dev.tiller.shard.mutation.RangeChange;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.transport.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -415,9 +416,9 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
   }
 
   @Override
-  public void onPermitAvailable(LoopIo permitLoop, int receiverId) {
+  public void onPermitAvailable(EventLoop permitLoop, int receiverId) {
     // After a migration, the next tick asks the new loop.
-    if (loop.isOwnedBy(permitLoop) && !isClosed) {
+    if (loop.runsOn(permitLoop) && !isClosed) {
       node.onLinkAvailable(receiverId);
     }
   }

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.transport.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,11 @@ final class SendPermits {
   /** A replica that may have entries for a peer. */
   interface Sender {
     /** Called on {@code permitLoop}. The first request for a permit during this call succeeds. */
-    void onPermitAvailable(LoopIo permitLoop, int receiverId);
+    void onPermitAvailable(EventLoop permitLoop, int receiverId);
   }
 
-  private final LoopIo loop;
+  private final EventLoop loop;
+  private final int requestBytes;
   private final PeerSendQueue sendQueue;
 
   /** Has no empty sets. */
@@ -28,7 +30,8 @@ final class SendPermits {
   private @Nullable Sender permittedSender;
   private boolean isPollScheduled;
 
-  SendPermits(LoopIo loop, PeerSendQueue sendQueue) {
+  SendPermits(EventLoop loop, PeerSendQueue sendQueue, int requestBytes) {
+    this.requestBytes = requestBytes;
     this.loop = loop;
     this.sendQueue = sendQueue;
   }
@@ -55,7 +58,7 @@ final class SendPermits {
   private void schedulePoll() {
     if (!isPollScheduled && !sendersByPeer.isEmpty()) {
       isPollScheduled = true;
-      loop.eventLoop.schedule(POLL_INTERVAL_MS, this::pollQueues);
+      loop.schedule(POLL_INTERVAL_MS, this::pollQueues);
     }
   }
 
@@ -69,7 +72,6 @@ final class SendPermits {
 
   /** Counts each permit as a whole request, because a WAL read fills the queue only later. */
   private void grantPermits(int receiverId) {
-    int requestBytes = loop.host.settings.raft().maxAppendBytes();
     for (long freeBytes = sendQueue.getFreeBytes(receiverId);
         freeBytes > 0 && sendersByPeer.containsKey(receiverId);
         freeBytes = Math.min(freeBytes - requestBytes, sendQueue.getFreeBytes(receiverId))) {

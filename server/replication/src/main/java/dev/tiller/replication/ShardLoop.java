@@ -48,6 +48,11 @@ final class ShardLoop {
     return owner == loop;
   }
 
+  boolean runsOn(EventLoop loop) {
+    LoopIo current = owner;
+    return current != null && current.eventLoop == loop;
+  }
+
   int getBrokerId() {
     return getOwner().getBrokerId();
   }
