@@ -14,6 +14,7 @@ import dev.tiller.protocol.wire.Nack;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.PackedForms;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,19 +49,33 @@ class RunLengthTest {
   }
 
   @Test
-  void runEndsOnceItsStatesFillTheWindow() {
-    cluster
-        .client
-        .newWorker("a")
-        .start((message, transaction) -> transaction.setState(new byte[Limits.MAX_STATE_BYTES]));
+  void runEndsOnceItsOutputsFillTheWindow() {
+    deliverLongRun((message, transaction) -> transaction.send("b", null, new byte[1 << 20]));
+
+    for (List<Call> commits = cluster.takeCalls(COMMIT);
+        !commits.isEmpty();
+        commits = cluster.takeCalls(COMMIT)) {
+      commits.forEach(cluster::acceptCall);
+    }
+
+    Nack nack = cluster.takeCall(NACK).getRequest().getNack();
+    assertThat(nack.getIndex()).isEqualTo(4);
+    assertThat(nack.getUnattempted()).isTrue();
+  }
+
+  @Test
+  void largeStatesShortenNoRun() {
+    deliverLongRun(
+        (message, transaction) -> transaction.setState(new byte[Limits.MAX_STATE_BYTES]));
+
+    assertThat(PackedForms.unpackCommit(cluster.takeCall(COMMIT)).getMessageCount()).isEqualTo(100);
+    Call update = cluster.takeCall(UPDATE_SUBSCRIPTION);
+    assertThat(PackedForms.unpackUpdate(update).getMaxRunLength()).isEqualTo(256);
+  }
+
+  private void deliverLongRun(Handler handler) {
+    cluster.client.newWorker("a").start(handler);
     String[] bodies = Collections.nCopies(100, "x").toArray(String[]::new);
     cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, createGrant(QUEUE_A, 1, bodies));
-
-    Call commit = cluster.takeCall(COMMIT);
-    assertThat(PackedForms.unpackCommit(commit).getMessageCount()).isEqualTo(17);
-    cluster.acceptCall(commit);
-    Nack nack = cluster.takeCall(NACK).getRequest().getNack();
-    assertThat(nack.getIndex()).isEqualTo(17);
-    assertThat(nack.getUnattempted()).isTrue();
   }
 }

@@ -173,7 +173,8 @@ final class RunExecution {
   }
 
   /**
-   * After the end, returns the cost of the staged outputs and states less that of their messages.
+   * After the end, returns the cost of the staged outputs less that of their messages. States do
+   * not count, since a commit has only the last one.
    */
   long getExcessBytes() {
     return excessBytes;
@@ -241,10 +242,8 @@ final class RunExecution {
     if (transaction.getDecision() == StagedTransaction.Decision.COMMIT) {
       int index = succeededCount;
       state = transaction.getFinalState();
-      long stateBytes = state != null && transaction.isStateChanged() ? state.getLength() : 0;
       excessBytes +=
-          WorkCost.computeCost(
-                  transaction.getOutputCount(), transaction.getOutputBytes() + stateBytes)
+          WorkCost.computeCost(transaction.getOutputCount(), transaction.getOutputBytes())
               - WorkCost.computeCost(1, grant.messages().get(index).content().getSizeBytes());
       transactions[index] = transaction;
       succeededCount = index + 1;

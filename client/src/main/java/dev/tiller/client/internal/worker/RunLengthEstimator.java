@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses how many messages of one key to lease together, from the handler's recent speed and from
- * what it stages beyond its messages. All runs of a worker together stage about one commit window.
+ * the cost of its outputs beyond that of its messages. All runs of a worker together stage about
+ * one commit window.
  */
 final class RunLengthEstimator {
   /** The weight of the newest run in the moving averages. */
