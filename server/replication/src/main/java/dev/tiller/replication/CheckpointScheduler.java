@@ -157,10 +157,14 @@ final class CheckpointScheduler {
 
   /**
    * Writes that requests wait for, as in a split or an urgent snapshot, do not yield to the log.
+   * Nor does a checkpoint that releases more WAL than there is space left above the reserve.
    */
   private void limitStoreWrites() {
     BackgroundRate rate = backPressure.backgroundRate;
-    boolean isUrgent = rate.pollUrgentWrites() || storage.getWriter().isFlushAwaited();
+    boolean isUrgent =
+        rate.pollUrgentWrites()
+            || storage.getWriter().isFlushAwaited()
+            || wal.getDurablePosition() - releasablePosition > disk.getBytesAboveReserve();
     long writtenBytes =
         storage.getStore().limitWriteRate(isUrgent ? Long.MAX_VALUE : rate.getBytesPerS());
     // A store that replaces a damaged one counts from 0.

@@ -270,7 +270,8 @@ final class SnapshotReceiver {
       }
     }
     current.receivedBytes += batch.getSizeBytes();
-    if (current.offer.getUrgent()) {
+    // Updates stand for the shard's log, and must gain on it.
+    if (current.offer.getUrgent() || chunk.getUpdate()) {
       host.backPressure.backgroundRate.recordUrgentWrite();
     }
     if (chunk.hasCheckpoint()) {

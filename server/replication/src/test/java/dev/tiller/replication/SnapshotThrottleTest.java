@@ -5,6 +5,7 @@ import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.replication.fixture.MemoryStore;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.replication.store.BackgroundRate;
@@ -67,6 +68,36 @@ class SnapshotThrottleTest {
 
     assertThat(receiver.getMetric("snapshots.installed")).isZero();
     assertThat(cluster.getBroker(1).disk.store().maxWriteBytesPerS).isLessThan(Long.MAX_VALUE);
+  }
+
+  @Test
+  void updatesOfARepairLiftTheLimitOfTheReceiversStore() {
+    TestBroker receiver = startThrottledTransfer(1);
+    cluster.advanceMs(5L * SETTINGS.tickMs());
+    MemoryStore store = receiver.disk.store();
+    assertThat(store.maxWriteBytesPerS).isLessThan(Long.MAX_VALUE);
+    store.unlimitedTickCount = 0;
+
+    long endMs = cluster.getTimeMs() + 300_000;
+    while (cluster.getTimeMs() < endMs && receiver.getMetric("snapshots.installed") == 0) {
+      cluster.incrementCounters(1);
+    }
+
+    assertThat(store.unlimitedTickCount).isPositive();
+  }
+
+  @Test
+  void checkpointThatReleasesMoreThanTheSpareSpaceDoesNotYieldToTheLog() {
+    TestBroker leader = cluster.awaitLeader(SHARD_ID);
+    leader.checkpointThread.pause();
+    cluster.incrementCounters(1);
+    cluster.advanceMs(2L * SETTINGS.tickMs());
+    assertThat(leader.disk.store().maxWriteBytesPerS).isLessThan(Long.MAX_VALUE);
+
+    leader.disk.store().freeDiskBytes = 0;
+    cluster.advanceMs(3L * SETTINGS.tickMs());
+
+    assertThat(leader.disk.store().maxWriteBytesPerS).isEqualTo(Long.MAX_VALUE);
   }
 
   @ParameterizedTest

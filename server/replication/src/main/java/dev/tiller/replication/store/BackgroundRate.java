@@ -41,7 +41,7 @@ public final class BackgroundRate {
     tickBytes.addAndGet(sizeBytes);
   }
 
-  /** Records that the store has taken rows that requests wait for. */
+  /** Records that the store has taken rows that must not yield to the log. */
   public void recordUrgentWrite() {
     hasUrgentWrites.set(true);
   }
