@@ -50,13 +50,15 @@ public final class DrainBrokerCommand extends ClientCommand {
   }
 
   private boolean isDrained(AdminClient admin) {
-    int replicaCount =
-        admin.getClusterStatus(false).join().brokers().stream()
-            .filter(broker -> broker.brokerId() == brokerId)
-            .mapToInt(ClusterStatus.Broker::replicaCount)
-            .sum();
-    reportProgress(() -> "Replicas left on broker " + brokerId + ": " + replicaCount);
-    return replicaCount == 0;
+    for (ClusterStatus.Broker broker : admin.getClusterStatus(false).join().brokers()) {
+      if (broker.brokerId() == brokerId) {
+        String fault = broker.fault().isEmpty() ? "" : "; " + broker.fault();
+        reportProgress(
+            () -> "Replicas left on broker " + brokerId + ": " + broker.replicaCount() + fault);
+        return broker.replicaCount() == 0;
+      }
+    }
+    return true;
   }
 
   private void printState(String state) {

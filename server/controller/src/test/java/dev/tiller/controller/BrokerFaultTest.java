@@ -35,6 +35,26 @@ class BrokerFaultTest {
   }
 
   @Test
+  void namesADrainWhoseShardsFitNowhereUntilSpaceIsFreed() {
+    cluster.brokers.forEach(
+        member -> {
+          member.freeDiskBytes = 300 << 20;
+          member.replicas.values().forEach(shard -> shard.storedBytes = 200 << 20);
+        });
+    cluster.loop.advanceMs(2000);
+
+    cluster.executeRequest(FakeCluster.createDrainRequest(3));
+
+    assertThat(listFaultsAfterMs(10_000))
+        .singleElement()
+        .asString()
+        .startsWith("3: its drain waits because no other broker can receive shard");
+    cluster.brokers.forEach(member -> member.freeDiskBytes = 1L << 40);
+    assertThat(listFaultsAfterMs(30_000)).isEmpty();
+    assertThat(cluster.getStatus().getBrokers(2).getReplicaCount()).isZero();
+  }
+
+  @Test
   void duplicateHaltsOnceTheBrokerAtItsAddressAnswers() {
     broker.killProcess();
     new FakeBroker(cluster, broker.address, broker.zone).startProcess("other:7400");

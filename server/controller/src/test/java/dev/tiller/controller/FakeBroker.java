@@ -61,6 +61,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   int createdReplicaCount;
   Executor peerCallExecutor = Runnable::run;
   long flushDelayMs;
+  long freeDiskBytes = 1L << 40;
   boolean running;
   boolean removed;
   IntPredicate isRetiredShard = shardId -> false;
@@ -331,7 +332,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public long getFreeDiskBytes() {
-    return 1L << 40;
+    return freeDiskBytes;
   }
 
   @Override

@@ -28,6 +28,8 @@ public final class UploadPlan {
   public record Problem(String description, boolean isPermanent) {}
 
   private static final int NO_BROKER = 0;
+  private static final String SNAPSHOT_LOSS_CAUSES =
+      "; a broker drops its snapshots when it restarts, and when less than half of its disk reserve is free";
 
   private static final class Shard {
     final CutShard description;
@@ -110,7 +112,10 @@ public final class UploadPlan {
         break;
       }
       if (shard.result == null && shard.uploaderId == NO_BROKER) {
-        String reason = shard.lastError.isEmpty() ? "no broker has its snapshot" : shard.lastError;
+        String reason =
+            shard.lastError.isEmpty()
+                ? "no broker has its snapshot" + SNAPSHOT_LOSS_CAUSES
+                : shard.lastError;
         return new Problem(
             "cannot upload shard " + shard.description.getShardId() + ": " + reason,
             shard.failedBrokerIds.size() >= replicaCount);
@@ -119,7 +124,8 @@ public final class UploadPlan {
     }
     return nextKey == RouteKeys.END_KEY
         ? null
-        : new Problem("no broker has the snapshot of route key " + nextKey, false);
+        : new Problem(
+            "no broker has the snapshot of route key " + nextKey + SNAPSHOT_LOSS_CAUSES, false);
   }
 
   /** Returns the files of all shards, or null while some are missing. */

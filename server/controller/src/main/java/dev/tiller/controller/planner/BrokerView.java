@@ -17,6 +17,9 @@ public record BrokerView(
     long freeDiskBytes,
     boolean missingData,
     BrokerCapacity capacity) {
+  /** A broker needs this many times a new replica's size in free space. */
+  private static final int DISK_HEADROOM_FACTOR = 2;
+
   /** A broker's liveness, from best to worst. */
   public enum State {
     UP,
@@ -27,6 +30,11 @@ public record BrokerView(
     DOWN,
     /** It has been down for the repair delay, or slow for twice as long. */
     FAILED
+  }
+
+  /** Returns whether {@code freeDiskBytes} suffice for new replicas of {@code replicaBytes}. */
+  public static boolean canStoreBytes(long freeDiskBytes, long replicaBytes) {
+    return freeDiskBytes > DISK_HEADROOM_FACTOR * replicaBytes;
   }
 
   /** Returns whether the broker may be given a replica or a leadership. */

@@ -7,9 +7,6 @@ import java.util.Set;
 
 /** A broker as it will be after every action in progress or planned so far. */
 final class ProjectedBroker {
-  /** A broker needs this many times a new replica's size in free space. */
-  private static final int DISK_HEADROOM_FACTOR = 2;
-
   final BrokerView view;
   final List<ProjectedShard> shards = new ArrayList<>();
 
@@ -98,6 +95,6 @@ final class ProjectedBroker {
   boolean canStore(ProjectedShard shard) {
     return view.isEligible()
         && !shard.view.unreachableIds().contains(getId())
-        && view.freeDiskBytes() > DISK_HEADROOM_FACTOR * (incomingBytes + shard.view.storedBytes());
+        && BrokerView.canStoreBytes(view.freeDiskBytes(), incomingBytes + shard.view.storedBytes());
   }
 }

@@ -6,23 +6,29 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.planner.BrokerView;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.RouteKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** Describes the faults of running brokers, for one cluster report. */
+/** Describes the faults of brokers, for one cluster report. */
 final class BrokerFaults {
   /** Load alone can delay a write for less than this. */
   private static final int MIN_REPORTED_DELAY_MS = 2000;
 
+  private final ClusterMetadata metadata;
   private final ClusterObserver observer;
   private final Map<Integer, String> replicaRefusals;
   private final List<Integer> zoneMajorityIds;
 
   BrokerFaults(ClusterMetadata metadata, ClusterObserver observer) {
+    this.metadata = metadata;
     this.observer = observer;
     replicaRefusals = observer.getMoveTargets().listRefusals();
     zoneMajorityIds = listZoneMajorityIds(metadata);
@@ -50,13 +56,14 @@ final class BrokerFaults {
         .orElse(List.of());
   }
 
-  /** Returns the empty string if the broker has no fault or is down for its silence alone. */
+  /** Returns the empty string if the broker has no fault. Its silence alone is none. */
   String describeFaults(int brokerId) {
+    List<String> faults = new ArrayList<>();
+    describeStalledDrain(brokerId).ifPresent(faults::add);
     Heartbeat heartbeat = observer.getHeartbeat(brokerId);
     if (!observer.isUp(brokerId) && heartbeat.getUnreachedMs() == 0) {
-      return "";
+      return String.join("; ", faults);
     }
-    List<String> faults = new ArrayList<>();
     if (heartbeat.getAddressUnreachable()) {
       faults.add("it cannot be reached at its advertised address");
     }
@@ -81,5 +88,36 @@ final class BrokerFaults {
               .formatted(zoneMajorityIds.size()));
     }
     return String.join("; ", faults);
+  }
+
+  private Optional<String> describeStalledDrain(int brokerId) {
+    BrokerRecord broker = metadata.findBroker(brokerId);
+    if (broker == null || !broker.getDraining()) {
+      return Optional.empty();
+    }
+    return metadata.getShards().stream()
+        .filter(shard -> shard.getRoute().getReplicaIdsList().contains(brokerId))
+        .filter(this::lacksMoveTarget)
+        .findFirst()
+        .map(
+            shard ->
+                "its drain waits because no other broker can receive shard %d, which needs one that is up and has twice its size free"
+                    .formatted(shard.getRoute().getShardId()));
+  }
+
+  private boolean lacksMoveTarget(ShardRecord shard) {
+    ReplicaReport leaderReport = observer.findLeaderReport(shard);
+    List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
+    return leaderReport != null
+        && shard.getTargetVoterIdsCount() == 0
+        && voterIds.size() <= observer.getReplicaCount(shard)
+        && metadata.getBrokers().stream()
+            .filter(target -> !target.getDraining())
+            .map(BrokerRecord::getBrokerId)
+            .filter(id -> !voterIds.contains(id))
+            .filter(id -> observer.isUp(id) && !replicaRefusals.containsKey(id))
+            .map(id -> observer.getHeartbeat(id).getFreeDiskBytes())
+            .noneMatch(
+                freeBytes -> BrokerView.canStoreBytes(freeBytes, leaderReport.getStoredBytes()));
   }
 }
