@@ -35,6 +35,11 @@ import java.util.concurrent.atomic.AtomicLong;
 final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
   static final int MAX_QUEUED_LINES = 1000;
 
+  /**
+   * A file of this size takes no more lines, so that a failed output cannot fill the data volume.
+   */
+  static final long MAX_AUDIT_FILE_BYTES = 256 << 20;
+
   private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(100);
   private static final Duration AUDIT_FILE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
@@ -172,6 +177,10 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
 
   private boolean tryAppendToAuditFile(ILoggingEvent event) {
     try {
+      if (auditFile.toFile().length() >= MAX_AUDIT_FILE_BYTES) {
+        throw new IOException(
+            "it has reached its limit of " + MAX_AUDIT_FILE_BYTES + " bytes; move it elsewhere");
+      }
       Files.write(
           auditFile,
           output.getEncoder().encode(event),

@@ -18,6 +18,7 @@ import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,22 @@ class BackgroundAppenderTest {
       logAuditLine("change " + index).join();
       assertThat(auditFile).content().contains("change " + index);
     }
+  }
+
+  @Test
+  void fullFileRefusesChangesUntilItIsMoved() throws IOException {
+    readerResumed.complete(null);
+    stream.close();
+    try (RandomAccessFile sparseFile = new RandomAccessFile(auditFile.toFile(), "rw")) {
+      sparseFile.setLength(BackgroundAppender.MAX_AUDIT_FILE_BYTES);
+    }
+
+    assertThatThrownBy(logAuditLine("first change")::join).hasMessageContaining("takes an audit");
+    assertThat(auditFile).hasSize(BackgroundAppender.MAX_AUDIT_FILE_BYTES);
+
+    Files.move(auditFile, auditFile.resolveSibling("collected.log"));
+    logAuditLine("second change").join();
+    assertThat(auditFile).content().contains("second change");
   }
 
   /** Opening a FIFO blocks until it has a reader. */
