@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
@@ -25,6 +26,7 @@ import dev.tiller.protocol.wire.Ping;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
@@ -251,6 +253,23 @@ class MergeScenarioTest {
 
     assertThat(cluster.listBrokers().get(0).getDisk().getStore().multiGet(List.of(key)).get(0))
         .isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard's checkpoint keeps the record of every split",
+      withExceptions = AssertionError.class)
+  void retiredShardLeavesNoSplitRecordInItsParent() throws InvalidProtocolBufferException {
+    int retiredId = findShard().shardId();
+    deleteAndAwaitMerge();
+
+    scheduler.runForMs(60_000);
+
+    ByteString key = MetadataKind.CHECKPOINT.createKey(findShard().shardId());
+    ByteString value =
+        cluster.listBrokers().get(0).getDisk().getStore().multiGet(List.of(key)).get(0);
+    assertThat(ShardCheckpoint.parseFrom(value).getSplitsList())
+        .noneMatch(split -> split.getChildShardId() == retiredId);
   }
 
   @Test
