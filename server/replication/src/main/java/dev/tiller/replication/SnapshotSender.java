@@ -60,6 +60,10 @@ final class SnapshotSender {
   private int delayedChunkCount;
 
   private boolean isReading;
+
+  /** The read in progress waits for the store to take a newer state than the transfer's first. */
+  private boolean isReplacingState;
+
   private long readMs;
   private int waitTicks;
   private boolean isClosed;
@@ -121,6 +125,10 @@ final class SnapshotSender {
   }
 
   void onTick() {
+    if (isReplacingState) {
+      // A state that waits for a throttled store is outdated again when it opens.
+      host.backPressure.backgroundRate.recordUrgentWrite();
+    }
     fillWindow();
     readMs = isReading ? readMs + host.settings.tickMs() : 0;
     if (readMs > MAX_READ_MS || host.storageHangs.hasTimedOut()) {
@@ -192,6 +200,7 @@ final class SnapshotSender {
       }
     } else if (source.isStateOutdated() && (source.hasReadRows() || areRowsPending())) {
       // A state yields some rows unless earlier ones are pending, so the transfer ends.
+      isReplacingState = true;
       advanceState(source);
     } else if (Math.max(inflightChunks, delayedChunkCount) < windowChunks) {
       isReading = true;
@@ -205,6 +214,7 @@ final class SnapshotSender {
 
   private void onChunksRead(List<SnapshotChunk.Builder> chunks) {
     isReading = false;
+    isReplacingState = false;
     readMs = 0;
     if (!isClosed) {
       chunks.forEach(this::scheduleChunk);

@@ -87,6 +87,26 @@ class SnapshotThrottleTest {
   }
 
   @Test
+  void repairThatWaitsForANewerStateLiftsTheLimitOfTheSendersStore() {
+    startThrottledTransfer(1);
+    cluster.advanceMs(5L * SETTINGS.tickMs());
+    TestBroker sender = cluster.getBroker(1);
+    assertThat(sender.getMetric("snapshot.bytes")).isPositive();
+    sender.checkpointThread.pause();
+    cluster.advanceMs(2L * SETTINGS.tickMs());
+    assertThat(sender.disk.store().maxWriteBytesPerS).isLessThan(Long.MAX_VALUE);
+
+    for (int round = 0;
+        round < 20 && sender.disk.store().maxWriteBytesPerS < Long.MAX_VALUE;
+        round++) {
+      cluster.incrementCounters(1);
+      cluster.advanceMs(2L * SETTINGS.tickMs());
+    }
+
+    assertThat(sender.disk.store().maxWriteBytesPerS).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void checkpointThatReleasesMoreThanTheSpareSpaceDoesNotYieldToTheLog() {
     TestBroker leader = cluster.awaitLeader(SHARD_ID);
     leader.checkpointThread.pause();
