@@ -45,14 +45,14 @@ public final class BackupCalls {
       Function<String, CompletableFuture<BackupStatus>> request,
       Consumer<BackupProgress> onProgress) {
     CompletableFuture<BackupProgress> result = new CompletableFuture<>();
-    pollStatus(backupId, /* isFirst= */ true, request, onProgress, result);
+    pollStatus(backupId, /* mayHaveFormedCluster= */ false, request, onProgress, result);
     return result;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the result.
   private static void pollStatus(
       String backupId,
-      boolean isFirst,
+      boolean mayHaveFormedCluster,
       Function<String, CompletableFuture<BackupStatus>> request,
       Consumer<BackupProgress> onProgress,
       CompletableFuture<BackupProgress> result) {
@@ -63,10 +63,20 @@ public final class BackupCalls {
               if (!status.getClusterId().isEmpty()) {
                 // A later request may find the cluster that an earlier one of this call has formed.
                 result.complete(
-                    toProgress(isFirst ? status : status.toBuilder().clearAlreadyFormed().build()));
+                    toProgress(
+                        mayHaveFormedCluster
+                            ? status.toBuilder().clearAlreadyFormed().build()
+                            : status));
               } else if (!result.isDone()) {
                 onProgress.accept(toProgress(status));
-                pollStatus(status.getBackupId(), /* isFirst= */ false, request, onProgress, result);
+                // An answer without a backup ID has only compared backups.
+                String selectedId = status.getBackupId();
+                pollStatus(
+                    selectedId,
+                    mayHaveFormedCluster || !selectedId.isEmpty(),
+                    request,
+                    onProgress,
+                    result);
               }
             })
         .exceptionally(

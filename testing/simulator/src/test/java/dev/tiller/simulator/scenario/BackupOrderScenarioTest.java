@@ -112,6 +112,19 @@ class BackupOrderScenarioTest {
     assertThat(attemptTimesMs).hasSizeGreaterThan(2).allMatch(timeMs -> timeMs < 10_000);
   }
 
+  @Test
+  void repeatedRestoreReportsTheFormedClusterAfterALongComparison() {
+    Pipeline source = createClustersBeforeUpgrade().findFirst().orElseThrow();
+    createManyBackups(source);
+    Pipeline copy = source.startEmptyCopy(3);
+    slowDownReads(copy);
+
+    assertThat(copy.awaitResult(copy.getCluster().restoreBackup("")).alreadyFormed()).isFalse();
+    // Until every shard has reported its start, a repetition takes part in forming the cluster.
+    copy.runForMs(10_000);
+    assertThat(copy.awaitResult(copy.getCluster().restoreBackup("")).alreadyFormed()).isTrue();
+  }
+
   /** Ends with one more backup, whose ID is the lowest. */
   private static void createManyBackupsUnderAFastClock(Pipeline source) {
     createManyBackups(source);
