@@ -35,3 +35,16 @@ and two thirds of its mean, and a worker with many queues then needs another sec
 
 The disk writes under 500 MB/s, a third of [its limit](size-of-the-log.md). The brokers use 10 of 12 cores during the splits, and a profile shows 31% of that in the JIT compiler, since splits and tails run for the first time.
 Splitting one shard at a time, and passing the parent's keys to its parts, are untried.
+
+## In the simulator
+
+`CapacityLimitScenarioTest` sends a burst of such messages to the simulated fleet, and is expected to fail. Its stalls are in the workers' commit windows, which are first in, first out, and they remain without splits (5.8 s against 5.3 s).
+The cost scale does not reduce a worker's 32 initial slots, so it overstates that cause. We tried to let the [queues take turns in the window](prepaid-commits-queue-turns.patch):
+
+| Messages; queues; cost scale | Longest stall, s | With turns |
+|---|---|---|
+| 60; 5; 20 | 3.9 | 2.4 |
+| 150; 10; 10 | 5.3 | 4.0 |
+| 400; 20; 5 | 6.5 | 6.5 |
+
+It was not merged, and not run on real brokers. It misses the target, and a busy queue's commits could wait many times longer than now, towards their `max_hold`.
