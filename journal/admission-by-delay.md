@@ -126,5 +126,6 @@ Its three variants alternated with release 0.4 three times, and every run verifi
 - The two lowest candidates had the longest delays of the log. The three brokers share one virtual disk, whose delay varied ninefold between runs. In a run beside other work, it swung between 0 and 90 ms within seconds, and the limit followed it.
 - A higher target did not help. We cannot say what release 0.4 would have reached on the disk of that slow run.
 - The simulator does not show the loss: with three brokers that lack CPU time and have steady disks, 34a6f2b5 holds 1,925 commits/s and release 0.4 holds 1,616.
+- Nor did unsteady simulated disks show a fifth. With a delay that alternated each second between 0 and 90 ms, or was 60 ms in two of three seconds, three such brokers lost 7 and 9%.
 
 Nothing was changed. What remains to try is a limit that tests whether a longer queue raises the disk's rate, which needs a repeatable disk with such delays first.

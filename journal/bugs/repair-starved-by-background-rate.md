@@ -17,7 +17,7 @@ and snapshots had sent several times the data. The survivors' volumes of 1,800 M
 |---|---|
 | Before | Over 96 s, with full volumes |
 | Without the second change | 36 s; over 93 s, for one shard |
-| All three | 26, 16 and 26 s |
+| All three | 26, 16, 26, 52 and 21 s |
 
 **Not chosen.** A share that rises while a transfer makes no net progress would be one more controller.
 
