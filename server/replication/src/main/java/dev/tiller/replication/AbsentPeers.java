@@ -1,14 +1,15 @@
 package dev.tiller.replication;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /**
- * Times the silence of each peer across all shards, so that neither an election nor a split delays
- * a demotion. Only the time in which this broker expects frames counts: two followers exchange
- * none. A peer that refuses connections has probably exited, and would return unverified, so it is
- * absent after half of the delay. See {@code journal/voter-demotion.md}. Thread-safe.
+ * Times the silence of each peer across all shards, so that no election, transfer or split delays a
+ * demotion. Only the time in which this broker expects frames counts: two followers exchange none.
+ * A peer that refuses connections has probably exited, and would return unverified, so it is absent
+ * after half of the delay. See {@code journal/voter-demotion.md}. Thread-safe.
  */
 final class AbsentPeers {
   /** The election timeouts for which a silence continues without an expectation. */
@@ -45,7 +46,19 @@ final class AbsentPeers {
     return silence != null && silence.lastExpectationMs() >= silence.deadlineMs();
   }
 
-  private void continueSilence(int brokerId, long maxRemainingMs) {
+  /** Returns the time until a peer is absent, if it has been silent for an election timeout. */
+  OptionalLong findRemainingMs(int brokerId) {
+    Silence silence = silencesByPeer.get(brokerId);
+    long nowMs = monotonicMs.getAsLong();
+    return silence == null
+            || nowMs - silence.lastExpectationMs() > maxGapMs
+            || silence.deadlineMs() - nowMs > delayMs - maxGapMs / MAX_GAP_TIMEOUT_COUNT
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(0, silence.deadlineMs() - nowMs));
+  }
+
+  /** Makes a peer absent within {@code maxRemainingMs}, unless a frame arrives from it. */
+  void continueSilence(int brokerId, long maxRemainingMs) {
     long nowMs = monotonicMs.getAsLong();
     silencesByPeer.merge(
         brokerId,

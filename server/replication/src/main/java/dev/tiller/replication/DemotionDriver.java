@@ -7,7 +7,9 @@ import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Role;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.PresenceReport;
+import dev.tiller.replication.format.SilenceReport;
 import io.micrometer.core.instrument.Counter;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -49,6 +51,18 @@ record DemotionDriver(
           shardId);
     } else if (!proposed.hasDemotion()) {
       LOG.info("Promoting broker {} in shard {}", previous.getDemotion().getVoterId(), shardId);
+    }
+  }
+
+  /** A successor that only follows this broker has expected no frames from the other voters. */
+  void reportSilences(int successorId) {
+    for (int voterId : node.getMembership().getVotersList()) {
+      OptionalLong remainingMs = absentPeers.findRemainingMs(voterId);
+      if (remainingMs.isPresent() && voterId != node.getLeaderId() && voterId != successorId) {
+        SilenceReport.Builder report =
+            SilenceReport.newBuilder().setVoterId(voterId).setRemainingMs(remainingMs.getAsLong());
+        messageSender.accept(successorId, PeerMessage.newBuilder().setSilenceReport(report));
+      }
     }
   }
 

@@ -347,6 +347,9 @@ final class LocalShard implements SnapshotReceiver.Target {
       case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
       case PRESENCE_REPORT ->
           receiver.node.recordPresence(message.getPresenceReport().getVoterId());
+      case SILENCE_REPORT ->
+          host.absentPeers.continueSilence(
+              message.getSilenceReport().getVoterId(), message.getSilenceReport().getRemainingMs());
       case CPU_SHORTAGE -> {
         if (receiver.starvationHandover.recordReport(senderId, message.getCpuShortage())) {
           receiver.onPeerSuspected(senderId);

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -28,6 +29,7 @@ final class MembershipDriver {
   private final RaftNode node;
   private final int brokerId;
   private final IntPredicate isFollowerDamaged;
+  private final IntConsumer onTransferStarted;
   private final long[] recentCommitIndexes = new long[LAG_TICKS + 1];
   private final Map<Integer, Long> targetProcessIds = new HashMap<>();
   private final Map<Integer, Long> firstMatchIndexesByLearner = new HashMap<>();
@@ -44,7 +46,9 @@ final class MembershipDriver {
   private int successorId = RaftNode.NO_REPLICA;
   private long successorExpiryTick;
 
-  MembershipDriver(RaftNode node, int brokerId, IntPredicate isFollowerDamaged) {
+  MembershipDriver(
+      RaftNode node, int brokerId, IntPredicate isFollowerDamaged, IntConsumer onTransferStarted) {
+    this.onTransferStarted = onTransferStarted;
     this.isFollowerDamaged = isFollowerDamaged;
     this.node = node;
     this.brokerId = brokerId;
@@ -121,6 +125,7 @@ final class MembershipDriver {
     List<Integer> laggingIds = listFollowersBehind(maxAgeTicks);
     for (int candidateId : candidateIds) {
       if (!laggingIds.contains(candidateId) && node.transferLeadership(candidateId)) {
+        onTransferStarted.accept(candidateId);
         successorId = candidateId;
         successorExpiryTick = tickCount + LAG_TICKS;
         return true;

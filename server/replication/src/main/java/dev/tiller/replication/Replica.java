@@ -116,9 +116,6 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
             node,
             electionTicks,
             onIntact -> rows.verifyStoredRows(onIntact, this::onUnreadableRows));
-    membershipDriver = new MembershipDriver(node, loop.getBrokerId(), followerRepairs::isDamaged);
-    splitDriver =
-        new SplitDriver(shard, node, rows, membershipDriver, snapshotSenders, this::getSession);
     demotionDriver =
         new DemotionDriver(
             shard.shardId,
@@ -127,6 +124,11 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
             host.absentPeers,
             host.metrics.demotions,
             shard::sendMessage);
+    membershipDriver =
+        new MembershipDriver(
+            node, loop.getBrokerId(), followerRepairs::isDamaged, demotionDriver::reportSilences);
+    splitDriver =
+        new SplitDriver(shard, node, rows, membershipDriver, snapshotSenders, this::getSession);
     starvationHandover =
         new StarvationHandover(
             node, membershipDriver, host::getCpuSupply, shard::sendMessage, electionTicks);

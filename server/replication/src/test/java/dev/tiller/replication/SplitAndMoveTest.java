@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SplitAndMoveTest {
@@ -360,6 +362,25 @@ class SplitAndMoveTest {
     assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(6);
     assertThat(getMembers().voterIds()).containsExactly(1, 2, 3, 6);
     assertThat(getMembers().learnerIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3", "true, 0"})
+  void transferDelaysNoDemotionAndDemotesNoVoterThatReturns(boolean returns, int expectedId) {
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      cluster.getBroker(brokerId).getManager().setFeatureLevel(FeatureLevel.V4);
+    }
+    follower.crash();
+    cluster.advanceMs(4500);
+
+    assertThat(cluster.await(leader.getManager().transferLeadership(SHARD_ID, 2))).isTrue();
+    if (returns) {
+      follower.start();
+    }
+    cluster.advanceMs(3000);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(2);
+    assertThat(getMembers().demotedVoterId()).isEqualTo(expectedId);
   }
 
   @Test
