@@ -288,6 +288,39 @@ class MessageTtlTest {
     assertThat(cluster.sumStatistic(AUDIT, ShardQueueStats::getExpiredTotal)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseBeforeAMessagesArrivalDoesNotExtendItsTtl(boolean failsOver) {
+    cluster.catalog.editSettings(
+        AUDIT, settings -> settings.setMessageTtlMs(10_000).setLeaseMs(15_000));
+    TestWorker auditor = cluster.subscribeWorker(AUDIT, 1);
+    commitHeldOutput();
+    cluster.loop.advanceMs(20_000);
+    cluster.getShard(BILLING).setReachable(true);
+    cluster.loop.advanceMs(3000);
+    // The lease keeps the key from emptying.
+    Grant grant = auditor.takeOnlyGrant();
+    commitHeldOutput();
+    cluster.sendMessages(AUDIT, "k", "later");
+    cluster.loop.advanceMs(7000);
+    assertThat(auditor.commit(grant).getFinalResponse().hasCommit()).isTrue();
+
+    TestWorker waiter = cluster.subscribeWorker(AUDIT, 1);
+    cluster.loop.advanceMs(1000);
+    waiter.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    cluster.getShard(BILLING).setReachable(true);
+    cluster.loop.advanceMs(2000);
+    if (failsOver) {
+      cluster.failOver(AUDIT);
+    }
+    cluster.loop.advanceMs(5000);
+
+    TestWorker successor = cluster.subscribeWorker(AUDIT, 1);
+    cluster.loop.advanceMs(1000);
+    assertThat(successor.drainMessages()).isEmpty();
+    assertThat(cluster.sumStatistic(AUDIT, ShardQueueStats::getExpiredTotal)).isEqualTo(2);
+  }
+
   @Test
   void heldOutputThatExpiredWithoutAWorkerIsNotDelivered() {
     cluster.catalog.editSettings(AUDIT, settings -> settings.setMessageTtlMs(1000));

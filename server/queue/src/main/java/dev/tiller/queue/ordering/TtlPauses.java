@@ -1,13 +1,17 @@
 package dev.tiller.queue.ordering;
 
 import dev.tiller.queue.rows.TtlPauseRow;
+import dev.tiller.queue.rows.TtlPauseSum;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The times in which keys had a worker, but waited for the commit that sent their first message.
@@ -15,6 +19,9 @@ import java.util.Set;
  * has, is ignored. A longer one changes the key's row twice: after that tick, and at its end.
  */
 final class TtlPauses {
+  /** Bounds a key's row. */
+  static final int MAX_EARLIER_SUM_COUNT = 16;
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
@@ -35,11 +42,56 @@ final class TtlPauses {
 
   /** Returns {@code pause} plus the time from {@code startTickMs} to {@code endTickMs}. */
   static TtlPauseRow addPause(TtlPauseRow pause, long startTickMs, long endTickMs, boolean isOpen) {
-    return TtlPauseRow.newBuilder()
+    TtlPauseRow.Builder result = pause.toBuilder();
+    if (pause.getDurationMs() > 0 && startTickMs > pause.getEndTickMs()) {
+      result.addEarlierSums(
+          TtlPauseSum.newBuilder()
+              .setDurationMs(pause.getDurationMs())
+              .setEndTickMs(pause.getEndTickMs()));
+      if (result.getEarlierSumsCount() > MAX_EARLIER_SUM_COUNT) {
+        result.removeEarlierSums(selectRemovedSumIndex(result.getEarlierSumsList(), endTickMs));
+      }
+    }
+    return result
         .setDurationMs(pause.getDurationMs() + Math.max(0, endTickMs - startTickMs))
         .setEndTickMs(Math.max(startTickMs, endTickMs))
         .setOpen(isOpen)
         .build();
+  }
+
+  /**
+   * Returns the paused time since {@code startTickMs}. It is an upper bound if the sums around that
+   * tick were removed.
+   */
+  static long computePausedMs(TtlPauseRow pause, long startTickMs) {
+    long earlierMs = computeMinEarlierMs(pause.getDurationMs(), pause.getEndTickMs(), startTickMs);
+    for (int index = 0; index < pause.getEarlierSumsCount(); index++) {
+      TtlPauseSum sum = pause.getEarlierSums(index);
+      earlierMs =
+          Math.max(
+              earlierMs, computeMinEarlierMs(sum.getDurationMs(), sum.getEndTickMs(), startTickMs));
+    }
+    return pause.getDurationMs() - Math.max(0, earlierMs);
+  }
+
+  /**
+   * Returns a lower bound on the part of the sum up to {@code endTickMs} that precedes {@code
+   * tickMs}.
+   */
+  private static long computeMinEarlierMs(long sumMs, long endTickMs, long tickMs) {
+    return sumMs - Math.max(0, endTickMs - tickMs);
+  }
+
+  /** Selects the sum whose neighbours are closest to each other, relative to their age. */
+  private static int selectRemovedSumIndex(List<TtlPauseSum> sums, long nowMs) {
+    return IntStream.range(1, sums.size() - 1)
+        .boxed()
+        .min(
+            Comparator.comparingDouble(
+                index ->
+                    (nowMs - sums.get(index - 1).getEndTickMs())
+                        / (double) (nowMs - sums.get(index + 1).getEndTickMs())))
+        .orElseThrow();
   }
 
   void startPause(KeyEntry entry) {
@@ -85,9 +137,7 @@ final class TtlPauses {
   /** Returns a lower bound on the time since {@code startTickMs} in which a key was not paused. */
   long computeAgeMs(KeyEntry entry, long startTickMs) {
     long endTickMs = startTickMsByEntry.getOrDefault(entry, metadata.getPreciseTickClockMs());
-    TtlPauseRow pause = entry.ttlPause;
-    long pausedMs = Math.min(pause.getDurationMs(), pause.getEndTickMs() - startTickMs);
-    return Math.max(0, endTickMs - startTickMs - Math.max(0, pausedMs));
+    return Math.max(0, endTickMs - startTickMs - computePausedMs(entry.ttlPause, startTickMs));
   }
 
   private void onBatchOpened() {
