@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import signal
 import threading
 import time
 import unittest
@@ -135,6 +136,52 @@ class WorkerTest(unittest.TestCase):
     def test_generator_function_is_refused(self) -> None:
         for handler in (yield_synchronously, yield_asynchronously):
             self.assertRaisesRegex(TypeError, "generator", self.client.start_worker, "q", handler)
+
+    def test_callback_whose_call_runs_no_code_is_refused(self) -> None:
+        start_worker = partial(self.client.start_worker, "queue", self.handle_message)
+        create_client = partial(tiller.Client, self.broker.url)
+        for function, name in (
+            (start_worker, "on_commit"),
+            (start_worker, "on_error"),
+            (create_client, "trace_context"),
+        ):
+            for callback in (asyncio.sleep, yield_synchronously, yield_asynchronously):
+                with self.subTest(name=name, callback=callback):
+                    self.assertRaisesRegex(TypeError, name, function, **{name: callback})
+
+    def test_listener_that_returns_a_generator_is_logged(self) -> None:
+        with self.assertLogs("tiller") as logs:
+            self.client.start_worker(
+                "queue", self.handle_message, on_commit=lambda *_: yield_asynchronously()
+            )
+            self.broker.deliver_keys("key")
+            wait_until(lambda: "instead of doing its work" in "".join(logs.output))
+
+    def test_wait_for_shutdown_in_a_coroutine_lets_handlers_use_the_loop(self) -> None:
+        def close_after_commit() -> None:
+            try:
+                wait_until(self.broker.list_commits)
+            finally:
+                self.client.close(0)
+
+        async def wait_during_job() -> None:
+            await self.start_asyncio_job()
+            threading.Thread(target=close_after_commit).start()
+            self.client.wait_for_shutdown()
+            self.assertEqual(len(self.broker.list_commits()), 1)
+
+        asyncio.run(wait_during_job())
+
+    def test_sigterm_ends_wait_for_shutdown_and_no_other_task(self) -> None:
+        async def receive_signal() -> None:
+            signal.raise_signal(signal.SIGTERM)
+
+        async def wait_beside_task() -> None:
+            task = asyncio.create_task(receive_signal())
+            self.client.wait_for_shutdown()
+            await task
+
+        asyncio.run(wait_beside_task())
 
     def test_returned_generator_is_nacked(self) -> None:
         handler = mock.Mock(return_value=yield_asynchronously())

@@ -16,6 +16,7 @@ from urllib.parse import urlencode
 from ._backup_renewer import BackupRenewer
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
+from ._event_loop import find_running_loop, run_loop_until_shutdown
 from ._idempotent import IdempotentReceipt, add_idempotency, get_idempotent_outcome
 from ._isolation import HandlerIsolation
 from ._limits import check_limits
@@ -87,6 +88,7 @@ class Client(Closeable):
     ) -> None:
         _check_range("send_timeout", send_timeout, 0.1, threading.TIMEOUT_MAX)
         _check_range("send_buffer_bytes", send_buffer_bytes, 1, math.inf)
+        _check_synchronous("trace_context", trace_context)
         urls = urls.split(",") if isinstance(urls, str) else urls
         transport = Transport(urls, token, ssl_context)
         resources = ClientResources(transport, BackupRenewer(transport))
@@ -188,10 +190,9 @@ class Client(Closeable):
         """
         if self._resources.closing.is_set():
             raise TillerError("UNAVAILABLE", "the client is closed")
-        if inspect.iscoroutinefunction(handler):
-            raise TypeError("handler must not be async; use asyncio.run_coroutine_threadsafe in it")
-        if inspect.isgeneratorfunction(handler) or inspect.isasyncgenfunction(handler):
-            raise TypeError("handler must not be a generator function, whose call runs no code")
+        _check_synchronous("handler", handler)
+        _check_synchronous("on_commit", on_commit)
+        _check_synchronous("on_error", on_error)
         _check_range("concurrency", concurrency, 1, MAX_RECEIVE_COUNT)
         _check_range("max_run_length", max_run_length, 1, 1024)
         lease_ms = None
@@ -295,6 +296,9 @@ class Client(Closeable):
 
     def wait_for_shutdown(self) -> None:
         """Blocks the main thread until SIGINT or SIGTERM, or until the client starts to close."""
+        if loop := find_running_loop():
+            run_loop_until_shutdown(loop, self._resources.closing)
+            return
         previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
         try:
             with suppress(KeyboardInterrupt):
@@ -357,6 +361,13 @@ def _close_resources(resources: set[Closeable], deadline: float) -> None:
         resource._start_closing()
     for resource in resources:
         resource._finish_closing(deadline)
+
+
+def _check_synchronous(name: str, callback: object) -> None:
+    if inspect.iscoroutinefunction(callback):
+        raise TypeError(f"{name} must not be async; use asyncio.run_coroutine_threadsafe in it")
+    if inspect.isgeneratorfunction(callback) or inspect.isasyncgenfunction(callback):
+        raise TypeError(f"{name} must not be a generator function, whose call runs no code")
 
 
 def _check_range(name: str, value: float, minimum: float, maximum: float) -> None:

@@ -65,7 +65,7 @@ class RunOptions:
     def report_commit(self, message: Message, error: TillerError | None) -> None:
         try:
             if self.on_commit:
-                self.on_commit(message, error)
+                _call_listener(self.on_commit, message, error)
         except BaseException as listener_error:
             _log_failure("on_commit", self.queue, listener_error)
 
@@ -75,7 +75,7 @@ class RunOptions:
             _log_failure(subject, self.queue, error)
             return
         try:
-            self.on_error(error, message)
+            _call_listener(self.on_error, error, message)
         except BaseException as listener_error:
             _log_failure("on_error", self.queue, listener_error)
 
@@ -296,6 +296,13 @@ class Run:
                 self._options.report_error(error, decode_message(self._options.queue, delivery))
             return error
         return None
+
+
+def _call_listener(listener: Callable[..., object], *arguments: object) -> None:
+    result = listener(*arguments)
+    # Unlike a handler, a listener may return a future, whose work has started.
+    if inspect.iscoroutine(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+        raise TypeError(f"the listener returned {result!r} instead of doing its work")
 
 
 def _is_deferred_work(result: object) -> bool:
