@@ -261,6 +261,9 @@ public final class OutboxRelay {
   /** The numbered rows are sent one at a time, since a batch's refusal does not name its cause. */
   private boolean sendsSingly;
 
+  /** Another relay, or an earlier connection, may have postponed rows that are not yet numbered. */
+  private boolean mayHaveUnknownFullQueues = true;
+
   private OutboxRelay(
       TillerClient client, Connection database, UUID relayId, Set<Long> checkedEpochs) {
     this.client = client;
@@ -301,6 +304,7 @@ public final class OutboxRelay {
         if (!lease.isEmpty() && renewLease()) {
           runEpoch(lease.get(0), Long.parseLong(lease.get(1)));
         } else {
+          mayHaveUnknownFullQueues = true;
           Thread.sleep(POLL_INTERVAL_MS);
         }
       }
@@ -396,6 +400,7 @@ public final class OutboxRelay {
   private void relayRows(NamedProducer producer) throws SQLException, InterruptedException {
     long savedSequence = producer.getInitialSequence() - 1;
     executeSql(DELETE_SAVED_ROWS, savedSequence, counterVersion);
+    sendsSingly |= mayHaveUnknownFullQueues;
     while (renewLease()) {
       executeSql(REPAIR_TRIGGER);
       List<PendingRow> rows = sendNumberedRows(producer);
@@ -415,8 +420,9 @@ public final class OutboxRelay {
       }
       if (!rows.isEmpty()) {
         executeSql(DELETE_SAVED_ROWS, savedSequence, counterVersion);
-        sendsSingly = false;
+        sendsSingly = mayHaveUnknownFullQueues;
       }
+      mayHaveUnknownFullQueues = false;
       sendsSingly |= retryNanosByQueue.values().removeIf(nanos -> System.nanoTime() - nanos >= 0);
       String[] fullQueues = retryNanosByQueue.keySet().toArray(String[]::new);
       List<String> lastSequence =
@@ -501,6 +507,8 @@ public final class OutboxRelay {
         LOGGER.warning("Postponing a queue's rows after " + failure);
         executeSql(UNNUMBER_ROWS, row.sequence() - 1, counterVersion);
         retryNanosByQueue.put(row.queue(), System.nanoTime() + POSTPONEMENT.toNanos());
+      } else {
+        LOGGER.warning("Sending rows singly after " + failure);
       }
       sendsSingly = true;
     } else if (row.isNotice() && failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {

@@ -108,6 +108,10 @@ abstract class OutboxFixture {
         .untilAsserted(() -> assertThat(logLines).anyMatch(line -> line.contains(text)));
   }
 
+  void assertNoLogLine(String text) {
+    assertThat(logLines).noneMatch(line -> line.contains(text));
+  }
+
   long readEpoch() {
     return admin.getProducerAdmin().describeProducer(PRODUCER).join().epoch();
   }

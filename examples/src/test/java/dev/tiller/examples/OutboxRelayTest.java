@@ -282,13 +282,17 @@ class OutboxRelayTest extends OutboxFixture {
   void rowsOfAQueueAtItsMaxDepthWaitWhileOthersArrive() throws SQLException {
     admin.createQueue("full", QueueOptions.DEFAULT.withMaxDepth(1)).join();
     broker.getClient().openProducer().send("full", "other-key", new byte[0]).join();
-    insertRows(QUEUE, 1, 2);
+    insertRows(QUEUE, 1, 1);
+    startRelay();
+    awaitOutboxSize(0);
+    postgres.executeSql("BEGIN");
+    insertRows(QUEUE, 2, 2);
     insertRows("full", 1, 2);
     insertRows(QUEUE, 3, 4);
     insertRows("full", 3, 3);
-    startRelay();
+    postgres.executeSql("COMMIT");
 
-    // The first batch lasts for the relay's send timeout.
+    // This batch lasts for the relay's send timeout.
     await()
         .atMost(Duration.ofMinutes(3))
         .until(() -> postgres.queryNumber("SELECT count(*) FROM outbox") == 3);
@@ -303,6 +307,21 @@ class OutboxRelayTest extends OutboxFixture {
     awaitOutboxSize(0);
     assertStoredRows("full", 3);
     assertThat(countHeldRows()).isZero();
+  }
+
+  @Test
+  void newRelayPostponesAFullQueueWithoutWaitingForABatch() throws SQLException {
+    admin.createQueue("full", QueueOptions.DEFAULT.withMaxDepth(1)).join();
+    broker.getClient().openProducer().send("full", "other-key", new byte[0]).join();
+    insertNumberedRows(QUEUE, 1);
+    insertRows("full", 1, 1);
+    insertRows(QUEUE, 2, 2);
+
+    startRelay();
+
+    awaitOutboxSize(1);
+    assertStoredRows(QUEUE, 2);
+    assertNoLogLine("Sending rows singly");
   }
 
   @Test
