@@ -15,5 +15,5 @@ saved 20 sends without the new subscription, or expired them under the removed T
 still lost 20 of 20 sends with one. An unchanged subscription is now written again itself, which needs exactly the rights of its change.
 
 **That write could undo a change.** It put the filter that the plan had read, also if the file omitted it. A model tester changed the filter during a long run, and then received none of 20 messages.
-The confirmation is now a creation, which succeeds for an equal subscription and gets `CONFLICT` for another. It can still create a subscription, topic or quota of the file that was deleted during the run, without printing that.
+The confirmation is now a creation, which succeeds for an equal subscription and gets `CONFLICT` for another. It then [created deleted objects again](apply-recreated-deleted-objects.md).
 `confirmationOfASubscriptionUndoesNoLaterChange` tests it.

@@ -89,7 +89,9 @@ final class CatalogPlan {
     admin.getQuotaAdmin().listQuotas().join().forEach(quota -> current.put(quota.prefix(), quota));
     for (Map.Entry<String, QuotaLimits> quota : file.quotas().entrySet()) {
       Supplier<CompletableFuture<?>> write =
-          () -> admin.getQuotaAdmin().setQuota(quota.getKey(), quota.getValue());
+          current.containsKey(quota.getKey())
+              ? () -> admin.getQuotaAdmin().updateQuota(quota.getKey(), quota.getValue())
+              : () -> admin.getQuotaAdmin().setQuota(quota.getKey(), quota.getValue());
       addStep("quota", quota.getKey(), current.get(quota.getKey()), quota.getValue(), write, write);
     }
   }
@@ -157,7 +159,7 @@ final class CatalogPlan {
         name,
         current,
         options,
-        () -> admin.putQueue(name, options),
+        () -> current == null ? admin.putQueue(name, options) : admin.updateQueue(name, options),
         () -> admin.updateQueue(name, QueueOptions.DEFAULT));
   }
 
@@ -180,8 +182,11 @@ final class CatalogPlan {
         name,
         current,
         new TopicSettings(topic.idempotencyWindow()),
-        () -> topics.putTopic(name, topic.idempotencyWindow(), initialFilters),
-        () -> topics.putTopic(name));
+        () ->
+            current == null
+                ? topics.putTopic(name, topic.idempotencyWindow(), initialFilters)
+                : topics.updateTopic(name, topic.idempotencyWindow()),
+        () -> topics.updateTopic(name, null));
     planSubscriptions(name, topic, current == null ? List.of() : current.subscriptions());
   }
 
@@ -231,7 +236,7 @@ final class CatalogPlan {
               new CatalogFile.Subscription(filter),
               () -> topics.putSubscription(name, queue, filter, otherFilters),
               // Unlike a put, it cannot undo a change that followed the plan's read.
-              () -> topics.createSubscription(name, queue, filter));
+              () -> topics.confirmSubscription(name, queue, filter));
         });
   }
 

@@ -11,6 +11,12 @@ public interface QuotaAdmin {
    */
   CompletableFuture<QuotaInfo> setQuota(String prefix, QuotaLimits limits);
 
+  /**
+   * Like {@link #setQuota}, but fails with {@code CONFLICT} instead of creating a quota, unless the
+   * controller is older than 0.5.1.
+   */
+  CompletableFuture<QuotaInfo> updateQuota(String prefix, QuotaLimits limits);
+
   /** Deletes a quota, if it exists. */
   CompletableFuture<Void> deleteQuota(String prefix);
 

@@ -44,6 +44,9 @@ public interface TopicAdmin {
   /** Like {@link #putTopic}, but fails with {@code CONFLICT} instead of changing a topic. */
   CompletableFuture<TopicInfo> createTopic(String name, @Nullable Duration idempotencyWindow);
 
+  /** Like {@link #putTopic}, but creates no topic, unless the controller is older than 0.5.1. */
+  CompletableFuture<TopicInfo> updateTopic(String name, @Nullable Duration idempotencyWindow);
+
   /** Returns a topic with its subscriptions. */
   CompletableFuture<TopicInfo> getTopic(String name);
 
@@ -93,6 +96,13 @@ public interface TopicAdmin {
 
   /** Like {@link #putSubscription}, but fails with {@code CONFLICT} instead of changing one. */
   CompletableFuture<TopicInfo> createSubscription(
+      String topic, String queue, Map<String, String> headerEquals);
+
+  /**
+   * Waits until a subscription is in effect, and fails with {@code CONFLICT} if it is missing or
+   * has another filter. A controller before release 0.5.1 creates a missing one.
+   */
+  CompletableFuture<TopicInfo> confirmSubscription(
       String topic, String queue, Map<String, String> headerEquals);
 
   /** Ends a subscription, if it exists. It needs {@code admin} on the topic or on the queue. */

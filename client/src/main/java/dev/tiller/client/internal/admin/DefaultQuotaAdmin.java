@@ -24,7 +24,15 @@ final class DefaultQuotaAdmin implements QuotaAdmin {
 
   @Override
   public CompletableFuture<QuotaInfo> setQuota(String prefix, QuotaLimits limits) {
-    PutQuota.Builder request = PutQuota.newBuilder().setPrefix(prefix);
+    return putQuota(PutQuota.newBuilder().setPrefix(prefix), limits);
+  }
+
+  @Override
+  public CompletableFuture<QuotaInfo> updateQuota(String prefix, QuotaLimits limits) {
+    return putQuota(PutQuota.newBuilder().setPrefix(prefix).setUpdateOnly(true), limits);
+  }
+
+  private CompletableFuture<QuotaInfo> putQuota(PutQuota.Builder request, QuotaLimits limits) {
     Optional.ofNullable(limits.maxBytes()).ifPresent(request::setMaxBytes);
     Optional.ofNullable(limits.maxQueues()).ifPresent(request::setMaxQueues);
     Optional.ofNullable(limits.maxSendRate()).ifPresent(request::setMaxSendsPerS);

@@ -70,6 +70,14 @@ final class DefaultTopicAdmin implements TopicAdmin {
   }
 
   @Override
+  public CompletableFuture<TopicInfo> updateTopic(
+      String name, @Nullable Duration idempotencyWindow) {
+    return startCall(
+        () -> createPutTopic(name, idempotencyWindow).setUpdateOnly(true),
+        DefaultTopicAdmin::toTopic);
+  }
+
+  @Override
   public CompletableFuture<TopicInfo> getTopic(String name) {
     return startCall(() -> createGetTopic(name), DefaultTopicAdmin::toTopic);
   }
@@ -131,6 +139,17 @@ final class DefaultTopicAdmin implements TopicAdmin {
       String topic, String queue, Map<String, String> headerEquals) {
     return startCall(
         () -> createPutSubscription(topic, queue, headerEquals).setCreateOnly(true),
+        DefaultTopicAdmin::toTopic);
+  }
+
+  @Override
+  public CompletableFuture<TopicInfo> confirmSubscription(
+      String topic, String queue, Map<String, String> headerEquals) {
+    return startCall(
+        () ->
+            createPutSubscription(topic, queue, headerEquals)
+                .setCreateOnly(true)
+                .setUpdateOnly(true),
         DefaultTopicAdmin::toTopic);
   }
 

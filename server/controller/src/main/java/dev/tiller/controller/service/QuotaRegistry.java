@@ -53,6 +53,10 @@ final class QuotaRegistry {
     checkLimit("max_sends_per_s", request.getMaxSendsPerS(), Integer.MAX_VALUE);
     Quota existing = metadata.getQuotas().byPrefix().get(prefix);
     if (existing == null) {
+      if (request.getUpdateOnly()) {
+        throw new RefusalException(
+            FailureCode.CONFLICT, "there is no quota with the prefix \"" + prefix + "\"");
+      }
       checkNewPrefix(prefix);
     }
     Quota.Builder quota =

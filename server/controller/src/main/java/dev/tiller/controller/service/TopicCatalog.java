@@ -93,7 +93,8 @@ final class TopicCatalog {
   private void putTopic(Principal principal, String name, TopicRequest request, Ticket ticket) {
     RequestChecks.requireRight(principal, Principal.Right.ADMIN, name);
     RefusalException.throwIfPresent(metadata.checkFeatureLevel(FeatureLevel.V4, Topics.FEATURE));
-    QueueRecord existing = metadata.getTopics().get(name);
+    QueueRecord existing =
+        request.getUpdateOnly() ? requireTopic(name) : metadata.getTopics().get(name);
     QueueRecord.Builder topic = existing != null ? existing.toBuilder() : createRecord(name);
     PutQueue.Builder guardedRequest = PutQueue.newBuilder().setName(name);
     if (request.getPutTopic().hasIdempotencyWindowMs()) {
@@ -171,6 +172,9 @@ final class TopicCatalog {
           subscriptions.removeIf(other -> other.getQueueId() == subscription.getQueueId());
       if (isReplacement) {
         refuseIfCreateOnly(request, "the subscription of " + Topics.describeName(queueName));
+      } else if (request.getUpdateOnly()) {
+        throw new RefusalException(
+            FailureCode.CONFLICT, Topics.describeName(queueName) + " has no such subscription");
       } else {
         checkSubscriptionCount(name, subscriptions.size() + 1);
       }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies a file to a simulated cluster step by step. */
@@ -80,6 +81,34 @@ class CatalogConfirmationTest {
     assertThat(
             admin.getTopicAdmin().getTopic("events").join().subscriptions().get(0).headerEquals())
         .isEqualTo(filter);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"quota,1", "quota,2", "queue,1", "queue,2", "topic,1", "topic,2", "subscription,1"})
+  void objectThatIsDeletedDuringARunIsNotCreatedAgain(String kind, int settingValue)
+      throws IOException {
+    String template =
+        """
+        {'quotas': [{'prefix': 'bill', 'max_queues': %1$d}],
+         'queues': [{'name': 'billing', 'max_attempts': %1$d}],
+         'topics': [{'name': 'events', 'idempotency_window_ms': '%1$dh',
+                     'subscriptions': [{'queue': 'billing'}]}]}
+        """;
+    applyCatalog(template.formatted(1));
+    List<CatalogPlan.Step> steps = planCatalog(template.formatted(settingValue));
+    (switch (kind) {
+          case "quota" -> admin.getQuotaAdmin().deleteQuota("bill");
+          case "queue" -> admin.deleteQueue("billing");
+          case "topic" -> admin.getTopicAdmin().deleteTopic("events");
+          default -> admin.getTopicAdmin().deleteSubscription("events", "billing");
+        })
+        .join();
+
+    assertThatThrownBy(() -> steps.forEach(step -> step.write().get().join()))
+        .hasMessageMatching(".*(CONFLICT|QUEUE_NOT_FOUND).*");
+
+    assertThat(planCatalog(template.formatted(settingValue)))
+        .anyMatch(step -> step.kind().equals(kind) && step.creates());
   }
 
   @Test
