@@ -16,3 +16,4 @@ Below that the flood is as before, and no assertion or timeout has changed.
 **Rejected.** Longer election timeouts for the test's brokers, which would change the test on an idle machine too.
 
 **Still true of the product.** A flood can stop a shard if it hits one of the two running brokers, and that broker has a third of its CPU time. The shard recovers when the flood ends.
+`StarvedHostScenarioTest.shardOfTwoServesIfOneBrokersLoopsAreASecondLate` shows it with delayed loops instead of a flood, and is expected to fail.
