@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tiller</groupId>
     <artifactId>tiller-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>tiller-audit</artifactId>
