@@ -71,6 +71,7 @@ public final class FaultInjector {
   private boolean clientLinkFailed;
   private long lastRepairMs;
   private long lastDelayedFrameMs;
+  private long lastDelayedConnectMs;
 
   public FaultInjector(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
@@ -157,6 +158,8 @@ public final class FaultInjector {
         () -> "a voter was not promoted after the last fault");
     if (!hasOtherFault) {
       scheduler.addCount("fault.lasting-demotion", 1);
+      // A connect that is in transit passes a later block, and its pre-vote ends the demotion.
+      scheduler.runForMs(Math.max(0, lastDelayedConnectMs - scheduler.getNowMs()));
       awaitRecovery(demotion.injectFault());
     } else if (isStorageHang) {
       new LastingStorageHang(cluster, workload, stalls)
@@ -240,7 +243,11 @@ public final class FaultInjector {
       case PERMANENT_CLIENT_LINK_FAILURE -> cutClientLink(broker);
       case BROKER_LINK_CUT ->
           cutLink(scheduler.drawElement(cluster.listBrokers()).getProcess(), broker, durationMs);
-      case SLOW_CONNECTS -> applyDelay(network::setConnectDelayMs, durationMs, durationMs);
+      case SLOW_CONNECTS -> {
+        applyDelay(network::setConnectDelayMs, durationMs, durationMs);
+        long endMs = scheduler.getNowMs() + 2L * durationMs;
+        lastDelayedConnectMs = Math.max(lastDelayedConnectMs, endMs);
+      }
       case SLOW_BROKER -> slowDownBroker(broker, durationMs);
       case CONNECTION_RESET -> resetConnections(durationMs);
       case UNRELIABLE_FRAMES -> {
