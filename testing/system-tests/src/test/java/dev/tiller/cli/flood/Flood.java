@@ -47,11 +47,6 @@ final class Flood implements AutoCloseable {
   }
 
   private static final int ROUND_MS = 20;
-  private static final int MAX_PAUSE_MS = 2000;
-
-  /** Below it, the broker's own threads may be what competes. */
-  private static final double MIN_SLOWDOWN = 2;
-
   private static final int ROUNDS_BEFORE_DISCONNECT = 3;
   private static final int READ_BYTES_PER_ROUND = 32 << 10;
   private static final int WRITE_BYTES_PER_ROUND = 1 << 20;
@@ -59,12 +54,10 @@ final class Flood implements AutoCloseable {
   private final List<Caller> callers = new ArrayList<>();
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BYTES_PER_ROUND);
   private final Thread thread = new Thread(this::runRounds, "flood");
-  private final CpuContention contention;
   private volatile boolean closed;
 
   /** Opens {@code copyCount} connections per payload and behavior. */
-  Flood(LocalBroker target, List<Payload> payloads, Set<Behavior> behaviors, int copyCount) {
-    contention = new CpuContention(target.getProcess().getPid());
+  Flood(List<Payload> payloads, Set<Behavior> behaviors, int copyCount) {
     for (int copy = 0; copy < copyCount; copy++) {
       for (Behavior behavior : behaviors) {
         payloads.forEach(payload -> callers.add(new Caller(payload, behavior)));
@@ -89,20 +82,8 @@ final class Flood implements AutoCloseable {
           caller.disconnect();
         }
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(computePauseMs()));
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ROUND_MS));
     }
-  }
-
-  /**
-   * A broker that gets a fraction of its CPU time can do that fraction of the work, and its
-   * timeouts tolerate that fraction of the backlog. So the pause grows with the square of its
-   * slowdown.
-   */
-  private long computePauseMs() {
-    double slowdown = contention.measureSlowdown();
-    return slowdown < MIN_SLOWDOWN
-        ? ROUND_MS
-        : Math.round(Math.min(MAX_PAUSE_MS, ROUND_MS * slowdown * slowdown));
   }
 
   private final class Caller {

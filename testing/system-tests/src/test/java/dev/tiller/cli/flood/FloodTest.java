@@ -177,10 +177,7 @@ class FloodTest {
     Leaders.moveAllLeaders(client, leader);
     try (Flood flood =
         new Flood(
-            leader,
-            payloads,
-            EnumSet.complementOf(EnumSet.of(Flood.Behavior.DISCONNECTS)),
-            copyCount)) {
+            payloads, EnumSet.complementOf(EnumSet.of(Flood.Behavior.DISCONNECTS)), copyCount)) {
       String summary = smallClient.processMessages(FLOOD_DURATION);
       if (System.getProperty("flood.seconds") != null) {
         System.out.println(name + ": " + summary);

@@ -181,9 +181,9 @@ class OutageFloodTest {
         redirected.stream().filter(payload -> !payload.type().endsWith("/receive")).toList();
     int copyCount = Integer.getInteger("flood.copies", 1);
     try (Flood abandoning =
-            new Flood(broker, redirected, EnumSet.of(Flood.Behavior.DISCONNECTS), copyCount);
+            new Flood(redirected, EnumSet.of(Flood.Behavior.DISCONNECTS), copyCount);
         Flood repeating =
-            new Flood(broker, pipelined, EnumSet.of(Flood.Behavior.READS_SLOWLY), copyCount)) {
+            new Flood(pipelined, EnumSet.of(Flood.Behavior.READS_SLOWLY), copyCount)) {
       String summary = smallClient.processMessages(FLOOD_DURATION);
       if (System.getProperty("flood.seconds") != null) {
         System.out.println(broker + ": " + summary);
