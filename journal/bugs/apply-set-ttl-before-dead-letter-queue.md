@@ -20,6 +20,9 @@ Two filters that are exchanged cannot both be written first, so they [now change
 **The first order was incomplete.** A model tester lost 20 of 20 messages with a run that stopped between two of the writes that came last, which kept the file's order. The rule also ignored queues outside the file,
 and a queue whose new dead-letter queue deletes. The order now follows from each queue's lifetime along its whole chain, before and after. A test of random files then showed that a cycle must start at a particular queue.
 
+**So was the second.** Another model tester's file gave a queue a TTL, and moved its topic's messages to another queue. The run stopped at the topic, and 20 of 20 messages expired.
+Existing queues whose lifetime falls are now written after the topics (`queueGetsItsTtlOnlyAfterItsTopicRoutesMessagesElsewhere`).
+
 **Cost.** The steps are printed in another order. Each dead-letter queue outside the file is read, and one that the token cannot see counts as keeping its messages.
 
 **Tests.** `QueueApplyTest`: `runThatStopsLeavesNoTtlWithoutItsDeadLetterQueue`, and the four tests after it; `QueueWriteOrderTest`.

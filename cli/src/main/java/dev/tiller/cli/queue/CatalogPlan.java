@@ -76,8 +76,9 @@ final class CatalogPlan {
   static List<Step> planSteps(AdminClient admin, CatalogFile file) {
     CatalogPlan plan = new CatalogPlan(admin, file);
     plan.planQuotas();
-    plan.planQueues();
+    List<Runnable> lastSteps = plan.planQueues();
     file.topics().forEach(plan::planTopic);
+    lastSteps.forEach(Runnable::run);
     return plan.steps;
   }
 
@@ -96,7 +97,8 @@ final class CatalogPlan {
     }
   }
 
-  private void planQueues() {
+  /** Returns the additions of steps that must wait until topics have routed messages elsewhere. */
+  private List<Runnable> planQueues() {
     Map<String, QueueInfo> current = new HashMap<>();
     for (String name : file.queues().keySet()) {
       QueueInfo queue = findObject(admin.getQueue(name));
@@ -113,13 +115,24 @@ final class CatalogPlan {
                 checkQueueKnown(target, "queue \"" + name + "\"");
               }
             });
+    List<Runnable> lastSteps = new ArrayList<>();
     for (QueueWriteOrder.Write write :
         QueueWriteOrder.orderWrites(file.queues(), readChains(current))) {
       boolean isNew = existingQueues.add(write.queue());
       QueueInfo queue = current.get(write.queue());
-      addQueueStep(
-          write.queue(), queue == null && !isNew ? QueueOptions.DEFAULT : queue, write.options());
+      Runnable addition =
+          () ->
+              addQueueStep(
+                  write.queue(),
+                  queue == null && !isNew ? QueueOptions.DEFAULT : queue,
+                  write.options());
+      if (write.shortensLifetime()) {
+        lastSteps.add(addition);
+      } else {
+        addition.run();
+      }
     }
+    return lastSteps;
   }
 
   /** Adds the queues outside the file through which the dead letters of its queues can pass. */

@@ -26,11 +26,15 @@ import java.util.Set;
  * <ol>
  *   <li>An entry is one write, so a TTL never applies without the entry's dead-letter queue.
  *   <li>The queues whose lifetime does not fall come first, each after its new dead-letter queue.
- *   <li>The others follow, each before its old dead-letter queue.
+ *   <li>The others follow, the new ones first, and each before its old dead-letter queue.
  * </ol>
  */
 final class QueueWriteOrder {
-  record Write(String queue, QueueOptions options) {}
+  /**
+   * @param shortensLifetime the queue exists and its lifetime falls, so the write follows all
+   *     others.
+   */
+  record Write(String queue, QueueOptions options, boolean shortensLifetime) {}
 
   /**
    * The settings of a queue that decide when a message leaves it.
@@ -75,7 +79,8 @@ final class QueueWriteOrder {
                 name -> getLifetimeMs(newLifetimesMs, name) < getLifetimeMs(oldLifetimesMs, name))
             .toList();
     List<String> order = new ArrayList<>(newOrder);
-    order.removeAll(new HashSet<>(shortenedQueues));
+    Set<String> shortenedNames = new HashSet<>(shortenedQueues);
+    order.removeAll(shortenedNames);
     order.addAll(shortenedQueues);
     order.retainAll(entries.keySet());
 
@@ -85,11 +90,16 @@ final class QueueWriteOrder {
       String target = requireNonNull(newQueues.get(name)).deadLetterQueue();
       if (entries.containsKey(target) && createdQueues.add(target)) {
         // The chain is a cycle. With default settings, this queue deletes nothing.
-        writes.add(new Write(target, QueueOptions.DEFAULT));
+        writes.add(new Write(target, QueueOptions.DEFAULT, false));
       }
-      writes.add(new Write(name, requireNonNull(entries.get(name))));
+      writes.add(
+          new Write(
+              name,
+              requireNonNull(entries.get(name)),
+              oldQueues.containsKey(name) && shortenedNames.contains(name)));
       createdQueues.add(name);
     }
+    writes.sort(Comparator.comparing(Write::shortensLifetime));
     return writes;
   }
 

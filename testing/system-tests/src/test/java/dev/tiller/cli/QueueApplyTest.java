@@ -208,6 +208,29 @@ class QueueApplyTest {
   }
 
   @Test
+  void queueGetsItsTtlOnlyAfterItsTopicRoutesMessagesElsewhere() throws IOException {
+    applyCatalog(
+        """
+        {'queues': [{'name': 'route.old'}],
+         'topics': [{'name': 'route.t', 'subscriptions': [{'queue': 'route.old'}]}]}
+        """);
+
+    Result result =
+        applyCatalog(
+            """
+            {'queues': [{'name': 'route.old', 'message_ttl_ms': '1s'}, {'name': 'route.new', 'message_ttl_ms': '1h'}],
+             'topics': [{'name': 'route.t', 'subscriptions': [
+                {'queue': 'route.old', 'header_equals': {'type': 'debug'}}, {'queue': 'route.new'}]}]}
+            """);
+
+    assertThat(result.output())
+        .containsSubsequence(
+            "create queue route.new",
+            "update subscription route.t/route.old",
+            "update queue route.old");
+  }
+
+  @Test
   void filterStaysIfOmittedAndIsNarrowedAfterNewSubscriptions() throws IOException {
     String template =
         "{'queues': [{'name': 'sub.a'}, {'name': 'sub.b'}],"
