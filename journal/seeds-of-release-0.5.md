@@ -48,3 +48,8 @@ The seeds 44000001 to 44020000 ran on commits from e69d2338 to bb7e207e. None ga
 
 The commits 17658bf9 and bb7e207e exempted the second and the fourth case from the check for stalls. Both were reverted, because those shards really served nothing.
 The last 8,000 seeds ran with one or both exemptions, so they may hide more such waits.
+
+## Release 0.5.1
+
+The seeds 45000001 to 45024000 ran on commits from a02f8dc9 to 8c939f83, all after the changes to elections and to the replacement of a demoted voter. The last 16,000 also had the report of a voter's silence.
+Only 45007509 failed, from [an error of the simulator](bugs/simulated-connect-passes-isolation.md). Outside that range, 46560264 met the wait for a lagging voter, as it does on 0.5.0.

@@ -23,6 +23,14 @@ and a queue whose new dead-letter queue deletes. The order now follows from each
 **So was the second.** Another model tester's file gave a queue a TTL, and moved its topic's messages to another queue. The run stopped at the topic, and 20 of 20 messages expired.
 Existing queues whose lifetime falls are now written after the topics (`queueGetsItsTtlOnlyAfterItsTopicRoutesMessagesElsewhere`).
 
+**Open.** A third model tester lost 20 of 20 messages in two ways. Each needs a stopped run, a moved filter, a failed attempt and a dead-letter queue with a TTL:
+
+- The file lowers `max_attempts` and routes the messages away. The order ignores that setting, so the queue is written before the topic.
+- The file routes them to a queue that loses such a dead-letter queue but gets a long TTL. That counts as a shorter lifetime, so the whole entry now follows the topic. The last fix caused this case; it stays because the one that it ended needs no failure.
+
+One write per entry cannot serve a queue that both gains and loses messages. The next attempt is two: the more lenient of the old and new settings before the topics, and the file's after them.
+`queueGetsFewerAttemptsOnlyAfterItsTopicRoutesMessagesElsewhere` shows the first case, and is expected to fail.
+
 **Cost.** The steps are printed in another order. Each dead-letter queue outside the file is read, and one that the token cannot see counts as keeping its messages.
 
 **Tests.** `QueueApplyTest`: `runThatStopsLeavesNoTtlWithoutItsDeadLetterQueue`, and the four tests after it; `QueueWriteOrderTest`.

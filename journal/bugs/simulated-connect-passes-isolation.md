@@ -7,4 +7,6 @@ promoted that voter. The restart came 0.15 s after the second promotion, which i
 
 **Fix.** That fault starts once the delayed connects have arrived. Its check, its limits and the timing of the other faults are unchanged.
 
-**Test.** The seed is in `failed-seeds.csv`.
+A model tester confirmed the cause from the trace.
+
+**Test.** The seed is in `failed-seeds.csv`. It still runs that fault, but now draws other brokers.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Declarative settings: {@code tiller queue apply}, and a PUT of what a GET has returned. */
 class QueueApplyTest {
@@ -228,6 +229,25 @@ class QueueApplyTest {
             "create queue route.new",
             "update subscription route.t/route.old",
             "update queue route.old");
+  }
+
+  @ExpectedToFail("The order of writes ignores max_attempts; see the README's known issues")
+  @Test
+  void queueGetsFewerAttemptsOnlyAfterItsTopicRoutesMessagesElsewhere() throws IOException {
+    String template =
+        """
+        {'queues': [{'name': 'few.dead', 'message_ttl_ms': '2s'}, {'name': 'few.other'},
+                    {'name': 'few.in', 'dead_letter_queue': 'few.dead', 'max_attempts': %d}],
+         'topics': [{'name': 'few.t', 'subscriptions': [
+            {'queue': 'few.in', 'header_equals': {'type': '%s'}},
+            {'queue': 'few.other', 'header_equals': {'type': '%s'}}]}]}
+        """;
+    applyCatalog(template.formatted(10, "order", "debug"));
+
+    Result result = applyCatalog(template.formatted(1, "debug", "order"));
+
+    assertThat(result.output())
+        .containsSubsequence("update subscription few.t/few.in", "update queue few.in");
   }
 
   @Test
