@@ -23,14 +23,25 @@ and a queue whose new dead-letter queue deletes. The order now follows from each
 **So was the second.** Another model tester's file gave a queue a TTL, and moved its topic's messages to another queue. The run stopped at the topic, and 20 of 20 messages expired.
 Existing queues whose lifetime falls are now written after the topics (`queueGetsItsTtlOnlyAfterItsTopicRoutesMessagesElsewhere`).
 
-**Open.** A third model tester lost 20 of 20 messages in two ways. Each needs a stopped run, a moved filter, a failed attempt and a dead-letter queue with a TTL:
+**And the third.** A third model tester lost 20 of 20 messages in two ways. Each needs a stopped run, a moved filter, a failed attempt and a dead-letter queue with a TTL:
 
 - The file lowers `max_attempts` and routes the messages away. The order ignores that setting, so the queue is written before the topic.
-- The file routes them to a queue that loses such a dead-letter queue but gets a long TTL. That counts as a shorter lifetime, so the whole entry now follows the topic. The last fix caused this case; it stays because the one that it ended needs no failure.
+- The file routes them to a queue that loses such a dead-letter queue but gets a long TTL. That counts as a shorter lifetime, so the whole entry now follows the topic. The last fix caused this case.
 
-One write per entry cannot serve a queue that both gains and loses messages. The next attempt is two: the more lenient of the old and new settings before the topics, and the file's after them.
-`queueGetsFewerAttemptsOnlyAfterItsTopicRoutesMessagesElsewhere` shows the first case, and is expected to fail.
+All three orders compared lifetimes as single numbers. A lifetime is a range, from a message that fails at once to one that nobody receives, and two ranges can overlap.
+Also, one write per entry cannot serve a queue that both gains and loses messages.
 
-**Cost.** The steps are printed in another order. Each dead-letter queue outside the file is read, and one that the token cannot see counts as keeping its messages.
+**The present rule** gives each queue interim settings that are at least as lenient as the old and the new ones, then changes the topics, and then writes the file's settings.
 
-**Tests.** `QueueApplyTest`: `runThatStopsLeavesNoTtlWithoutItsDeadLetterQueue`, and the four tests after it; `QueueWriteOrderTest`.
+| Option for the interim settings | Assessment |
+|---|---|
+| No TTL and no dead-letter queue | Safe in any order. But a stopped run would erase settings that the file omits, and a complete one would park messages meanwhile. |
+| Each setting keeps its old or takes its new value | Chosen. Limits take the higher value, and the dead-letter queue is the one whose chain keeps every message longer. |
+
+If neither chain does, and other changes both take messages from the queue and give it some, no such value exists, and the file is refused before any write.
+That met 2,467 of the test's 50,000 random files, which change most settings of five queues at once.
+The test follows messages with four speeds of failure through every state. It found an error in the first version: a cycle was opened before a member that kept its target had lost its TTL.
+
+**Cost.** The steps are printed in another order, an entry can take two, and some files must be applied in two runs. Each dead-letter queue outside the file is read, and one that the token cannot see counts as keeping its messages.
+
+**Tests.** `QueueApplyTest`: `runThatStopsLeavesNoTtlWithoutItsDeadLetterQueue`, and the tests after it; `QueueWriteOrderTest`.

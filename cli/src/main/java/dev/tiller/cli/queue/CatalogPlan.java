@@ -2,7 +2,9 @@ package dev.tiller.cli.queue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tiller.cli.queue.QueueWriteOrder.Expiry;
+import dev.tiller.cli.queue.QueueWriteOrder.RoutingChanges;
+import dev.tiller.cli.queue.QueueWriteOrder.Write;
+import dev.tiller.cli.queue.QueueWriteOrder.Writes;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
@@ -64,8 +66,10 @@ final class CatalogPlan {
   private final CatalogFile file;
   private final List<Step> steps = new ArrayList<>();
 
-  /** The queues that exist once the steps so far have run. */
+  /** The queues outside the file that it names, and that exist. */
   private final Set<String> existingQueues = new HashSet<>();
+
+  private final RoutingChanges routing = new RoutingChanges(new HashSet<>(), new HashSet<>());
 
   private CatalogPlan(AdminClient admin, CatalogFile file) {
     this.admin = admin;
@@ -76,9 +80,9 @@ final class CatalogPlan {
   static List<Step> planSteps(AdminClient admin, CatalogFile file) {
     CatalogPlan plan = new CatalogPlan(admin, file);
     plan.planQuotas();
-    List<Runnable> lastSteps = plan.planQueues();
+    int topicIndex = plan.steps.size();
     file.topics().forEach(plan::planTopic);
-    lastSteps.forEach(Runnable::run);
+    plan.planQueues(topicIndex);
     return plan.steps;
   }
 
@@ -93,71 +97,66 @@ final class CatalogPlan {
           current.containsKey(quota.getKey())
               ? () -> admin.getQuotaAdmin().updateQuota(quota.getKey(), quota.getValue())
               : () -> admin.getQuotaAdmin().setQuota(quota.getKey(), quota.getValue());
-      addStep("quota", quota.getKey(), current.get(quota.getKey()), quota.getValue(), write, write);
+      steps.add(
+          createStep(
+              "quota",
+              quota.getKey(),
+              current.get(quota.getKey()),
+              quota.getValue(),
+              write,
+              write));
     }
   }
 
-  /** Returns the additions of steps that must wait until topics have routed messages elsewhere. */
-  private List<Runnable> planQueues() {
-    Map<String, QueueInfo> current = new HashMap<>();
-    for (String name : file.queues().keySet()) {
-      QueueInfo queue = findObject(admin.getQueue(name));
-      if (queue != null) {
-        current.put(name, queue);
-        existingQueues.add(name);
-      }
-    }
+  /** Adds the queues' steps around those of the topics, which start at {@code topicIndex}. */
+  private void planQueues(int topicIndex) {
+    Map<String, Record> current = new HashMap<>();
+    Map<String, QueueOptions> oldQueues = new LinkedHashMap<>();
+    Deque<String> targets = new ArrayDeque<>(routing.newDestinations());
     file.queues()
         .forEach(
             (name, options) -> {
+              QueueInfo queue = findObject(admin.getQueue(name));
+              if (queue != null) {
+                current.put(name, queue);
+                oldQueues.put(name, toOptions(queue));
+                targets.add(Objects.requireNonNullElse(queue.deadLetterQueue(), ""));
+              }
               String target = Objects.requireNonNullElse(options.deadLetterQueue(), "");
               if (!target.isEmpty()) {
                 checkQueueKnown(target, "queue \"" + name + "\"");
+                targets.add(target);
               }
             });
-    List<Runnable> lastSteps = new ArrayList<>();
-    for (QueueWriteOrder.Write write :
-        QueueWriteOrder.orderWrites(file.queues(), readChains(current))) {
-      boolean isNew = existingQueues.add(write.queue());
-      QueueInfo queue = current.get(write.queue());
-      Runnable addition =
-          () ->
-              addQueueStep(
-                  write.queue(),
-                  queue == null && !isNew ? QueueOptions.DEFAULT : queue,
-                  write.options());
-      if (write.shortensLifetime()) {
-        lastSteps.add(addition);
-      } else {
-        addition.run();
-      }
-    }
-    return lastSteps;
+    readChains(targets, oldQueues);
+    Writes writes = QueueWriteOrder.orderWrites(file.queues(), oldQueues, routing);
+    steps.addAll(topicIndex, createQueueSteps(writes.beforeTopics(), current));
+    steps.addAll(createQueueSteps(writes.afterTopics(), current));
   }
 
-  /** Adds the queues outside the file through which the dead letters of its queues can pass. */
-  private Map<String, Expiry> readChains(Map<String, QueueInfo> fileQueues) {
-    Map<String, Expiry> queues = new LinkedHashMap<>();
-    fileQueues.forEach((name, queue) -> queues.put(name, toExpiry(queue)));
-    Deque<String> targets = new ArrayDeque<>();
-    queues.values().forEach(queue -> targets.add(queue.deadLetterQueue()));
-    file.queues()
-        .values()
-        .forEach(options -> targets.add(Expiry.NONE.withOptions(options).deadLetterQueue()));
+  /** Adds the queues outside the file that are on the chains of {@code targets}. */
+  private void readChains(Deque<String> targets, Map<String, QueueOptions> queues) {
     Set<String> visitedQueues = new HashSet<>(file.queues().keySet());
     while (!targets.isEmpty()) {
       String name = targets.remove();
       QueueInfo queue = !name.isEmpty() && visitedQueues.add(name) ? findVisibleQueue(name) : null;
       if (queue != null) {
-        queues.put(name, toExpiry(queue));
-        targets.add(toExpiry(queue).deadLetterQueue());
+        queues.put(name, toOptions(queue));
+        targets.add(Objects.requireNonNullElse(queue.deadLetterQueue(), ""));
       }
     }
-    return queues;
   }
 
-  private static Expiry toExpiry(QueueInfo queue) {
-    return new Expiry(queue.messageTtl(), Objects.requireNonNullElse(queue.deadLetterQueue(), ""));
+  /** Returns the settings that decide how long {@code queue} keeps a message. */
+  private static QueueOptions toOptions(QueueInfo queue) {
+    return QueueOptions.DEFAULT
+        .withMessageTtl(queue.messageTtl())
+        .withDeadLetterQueue(queue.deadLetterQueue())
+        .withMaxAttempts(queue.maxAttempts())
+        .withLeaseDuration(queue.leaseDuration())
+        .withMaxHoldTime(queue.maxHoldTime())
+        .withRetryBackoff(queue.retryBackoff())
+        .withMaxRetryBackoff(queue.maxRetryBackoff());
   }
 
   /** A token needs no right to the queues that a chain reaches later. */
@@ -166,14 +165,26 @@ final class CatalogPlan {
         admin.getQueue(name), Set.of(ErrorCode.QUEUE_NOT_FOUND, ErrorCode.PERMISSION_DENIED));
   }
 
-  private void addQueueStep(String name, @Nullable Record current, QueueOptions options) {
-    addStep(
-        "queue",
-        name,
-        current,
-        options,
-        () -> current == null ? admin.putQueue(name, options) : admin.updateQueue(name, options),
-        () -> admin.updateQueue(name, QueueOptions.DEFAULT));
+  /** Compares each write with its queue in {@code current}, which it then replaces. */
+  private List<Step> createQueueSteps(List<Write> writes, Map<String, Record> current) {
+    List<Step> queueSteps = new ArrayList<>();
+    for (Write write : writes) {
+      String name = write.queue();
+      QueueOptions options = write.options();
+      Record previous = current.put(name, options);
+      queueSteps.add(
+          createStep(
+              "queue",
+              name,
+              previous,
+              options,
+              () ->
+                  previous == null
+                      ? admin.putQueue(name, options)
+                      : admin.updateQueue(name, options),
+              () -> admin.updateQueue(name, QueueOptions.DEFAULT)));
+    }
+    return queueSteps;
   }
 
   private void planTopic(String name, CatalogFile.Topic topic) {
@@ -190,16 +201,17 @@ final class CatalogPlan {
                   initialFilters.put(
                       queue, Objects.requireNonNullElse(declared.headerEquals(), Map.of())));
     }
-    addStep(
-        "topic",
-        name,
-        current,
-        new TopicSettings(topic.idempotencyWindow()),
-        () ->
-            current == null
-                ? topics.putTopic(name, topic.idempotencyWindow(), initialFilters)
-                : topics.updateTopic(name, topic.idempotencyWindow()),
-        () -> topics.updateTopic(name, null));
+    steps.add(
+        createStep(
+            "topic",
+            name,
+            current,
+            new TopicSettings(topic.idempotencyWindow()),
+            () ->
+                current == null
+                    ? topics.putTopic(name, topic.idempotencyWindow(), initialFilters)
+                    : topics.updateTopic(name, topic.idempotencyWindow()),
+            () -> topics.updateTopic(name, null)));
     planSubscriptions(name, topic, current == null ? List.of() : current.subscriptions());
   }
 
@@ -231,6 +243,10 @@ final class CatalogPlan {
               (narrows ? narrowingFilters : filters).put(queue, filter);
               if (existing == null || !existing.headerEquals().equals(filter)) {
                 changedFilters.put(queue, filter);
+                routing.newDestinations().add(queue);
+              }
+              if (narrows) {
+                routing.oldDestinations().add(queue);
               }
             });
     filters.putAll(narrowingFilters);
@@ -242,14 +258,15 @@ final class CatalogPlan {
             changedFilters.clear();
           }
           TopicAdmin topics = admin.getTopicAdmin();
-          addStep(
-              "subscription",
-              name + "/" + queue,
-              current.get(queue),
-              new CatalogFile.Subscription(filter),
-              () -> topics.putSubscription(name, queue, filter, otherFilters),
-              // Unlike a put, it cannot undo a change that followed the plan's read.
-              () -> topics.confirmSubscription(name, queue, filter));
+          steps.add(
+              createStep(
+                  "subscription",
+                  name + "/" + queue,
+                  current.get(queue),
+                  new CatalogFile.Subscription(filter),
+                  () -> topics.putSubscription(name, queue, filter, otherFilters),
+                  // Unlike a put, it cannot undo a change that followed the plan's read.
+                  () -> topics.confirmSubscription(name, queue, filter)));
         });
   }
 
@@ -265,7 +282,7 @@ final class CatalogPlan {
   }
 
   /** Compares each component of {@code desired} that is not null with that of the same name. */
-  private void addStep(
+  private static Step createStep(
       String kind,
       String name,
       @Nullable Record current,
@@ -284,7 +301,7 @@ final class CatalogPlan {
       }
     }
     boolean isChange = current == null || !changes.isEmpty();
-    steps.add(new Step(kind, name, current == null, changes, isChange ? write : confirmation));
+    return new Step(kind, name, current == null, changes, isChange ? write : confirmation);
   }
 
   private static <T> @Nullable T findObject(CompletableFuture<T> read) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Declarative settings: {@code tiller queue apply}, and a PUT of what a GET has returned. */
 class QueueApplyTest {
@@ -231,7 +230,6 @@ class QueueApplyTest {
             "update queue route.old");
   }
 
-  @ExpectedToFail("The order of writes ignores max_attempts; see the README's known issues")
   @Test
   void queueGetsFewerAttemptsOnlyAfterItsTopicRoutesMessagesElsewhere() throws IOException {
     String template =
@@ -248,6 +246,58 @@ class QueueApplyTest {
 
     assertThat(result.output())
         .containsSubsequence("update subscription few.t/few.in", "update queue few.in");
+  }
+
+  @Test
+  void queueThatGainsAndLosesMessagesKeepsBothWhileItsTopicChanges() throws IOException {
+    String template =
+        """
+        {'queues': [{'name': 'both.dead', 'message_ttl_ms': '2s'}, {'name': 'both.other'}, {'name': 'both.in', %s}],
+         'topics': [{'name': 'both.t', 'subscriptions': [
+            {'queue': 'both.in', 'header_equals': {'type': '%s'}},
+            {'queue': 'both.other', 'header_equals': {'type': '%s'}}]}]}
+        """;
+    applyCatalog(
+        template.formatted(
+            "'dead_letter_queue': 'both.dead', 'max_attempts': 1", "debug", "order"));
+
+    Result result =
+        applyCatalog(
+            template.formatted(
+                "'dead_letter_queue': '', 'max_attempts': 10, 'message_ttl_ms': '1h'",
+                "order",
+                "debug"));
+
+    assertThat(result.output().lines().filter(line -> !line.contains("header_equals")))
+        .containsExactly(
+            "update queue both.in",
+            "  max_attempts: 1 -> 10",
+            "  dead_letter_queue: \"both.dead\" -> \"\"",
+            "update subscription both.t/both.in",
+            "update subscription both.t/both.other",
+            "update queue both.in",
+            "  message_ttl_ms: 0 -> 3600000");
+  }
+
+  @Test
+  void fileWithoutASafeOrderChangesNothingButItsPartsApply() throws IOException {
+    String topics =
+        """
+        'topics': [{'name': 'mixed.t', 'subscriptions': [{'queue': 'mixed.in', 'header_equals': {'type': '%s'}}]}]
+        """;
+    applyCatalog(
+        "{'queues': [{'name': 'mixed.in', 'message_ttl_ms': '1h'}], %s}"
+            .formatted(topics.formatted("old")));
+    String queues =
+        """
+        'queues': [{'name': 'mixed.dead', 'message_ttl_ms': '1m'}, {'name': 'mixed.in', 'dead_letter_queue': 'mixed.dead'}]
+        """;
+    String catalog = "{%s, %s}".formatted(queues, topics.formatted("new"));
+
+    assertThat(applyCatalog(catalog).error()).contains("\"mixed.in\"", "one at a time");
+    assertThat(http.get("/v1/queues/mixed.dead").status()).isEqualTo(404);
+    assertThat(applyCatalog("{%s}".formatted(queues)).exitCode()).isZero();
+    assertThat(applyCatalog(catalog).error()).isEqualTo("Changes made: 1\n");
   }
 
   @Test
