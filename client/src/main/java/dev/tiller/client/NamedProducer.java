@@ -23,6 +23,9 @@ public interface NamedProducer extends Producer {
   /** Returns the name. */
   String getName();
 
+  /** Returns the {@link ProducerSession#id} of this open, for {@link LowLevelClient#send}. */
+  String getId();
+
   /** Returns the epoch that opening assigned. */
   long getEpoch();
 

@@ -471,7 +471,7 @@ public final class OutboxRelay {
       return () ->
           client
               .getLowLevelClient()
-              .send(producer.getName(), producer.getEpoch(), sequence, List.of(message));
+              .send(producer.getId(), producer.getEpoch(), sequence, List.of(message));
     }
     CompletableFuture<SendReceipt> receipt = producer.send(sequence, message);
     return () -> receipt;

@@ -66,11 +66,15 @@ abstract class OutboxFixture {
     startRelay(postgres.getJdbcUrl());
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A relay ends only when it is interrupted.
   void startRelay(String jdbcUrl) {
+    startRelay(broker.getBootstrap(), jdbcUrl);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A relay ends only when it is interrupted.
+  void startRelay(String bootstrap, String jdbcUrl) {
     relays.submit(
         () -> {
-          OutboxRelay.main(new String[] {broker.getBootstrap(), jdbcUrl});
+          OutboxRelay.main(new String[] {bootstrap, jdbcUrl});
           return null;
         });
   }

@@ -8,6 +8,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.ProducerIds;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.SessionOpened;
@@ -40,6 +41,11 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
   @Override
   public String getName() {
     return opened.getSession().getName();
+  }
+
+  @Override
+  public String getId() {
+    return ProducerIds.formatNumberedName(opened.getSession());
   }
 
   @Override
