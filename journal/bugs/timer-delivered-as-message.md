@@ -15,8 +15,7 @@ timers without a name too.
 | Require it from receives with `confirms_isolation`, which the workers of all releases send | Chosen. It is a header, since 0.4 refuses unknown fields. |
 
 **Cost.** Python and TypeScript workers of 0.4 know timers but declare nothing. They get them until feature level 5 and are refused afterwards, so they must be upgraded before the finalization.
-Until then, those of 0.3 still get timers too. A queue whose consumers all lack support stops at its first due timer. With 500 due timers, a model tester's SQS consumer got none of 100 other messages in 60 s.
-Skipping them needs a second order of ready keys, in memory and in the rows that are paged in. That was not built, and `TimerTest.workerThatKnowsNoTimersGetsTheMessageOfAKeyBehindOne` is expected to fail.
+Until then, those of 0.3 still get timers too. A queue with only such workers stops at its first due timer. SQS receives [skip timers](timers-starve-sqs-consumers.md).
 
 The gateway first trusted its cached feature level, and a model tester got timers for 30 s after the finalization. A receive of such a worker that is granted a timer now asks for the level, which costs one request
 (`UpgradeScenarioTest.workerOfUnknownReleaseGetsTimersOnlyUntilTheUpgrade`).

@@ -16,6 +16,7 @@ import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
@@ -343,9 +344,101 @@ class TimerTest {
     assertThat(grant.getAttempt()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherKeysPassTimersUntilAWorkerAcceptsThem(boolean failsOver) {
+    createDueTimers(40);
+    cluster.sendToKeys(DISPATCH, "ordinary", 30, 0);
+    cluster.sendMessages(DISPATCH, "k7", "behind a timer");
+
+    TestWorker consumer = cluster.subscribeWorker(DISPATCH, 1);
+    assertThat(consumer.drainMessages()).hasSize(30).allMatch(body -> body.startsWith("ordinary"));
+    if (failsOver) {
+      cluster.failOver(DISPATCH);
+      consumer.reconnect();
+    }
+    cluster.sendMessages(DISPATCH, "later", "later");
+    assertThat(consumer.drainMessages()).containsExactly("later");
+    assertThat(consumer.getSubscription().isEnded()).isFalse();
+    consumer.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+
+    worker = subscribeWorker(1);
+    assertThat(worker.drainMessages()).hasSize(41).containsOnlyOnce("behind a timer");
+    assertNoRowIsLeft();
+  }
+
+  @Test
+  void skippedTimersCauseNoScanAndNoBacklog() {
+    createDueTimers(40);
+    TestWorker consumer = cluster.subscribeWorker(DISPATCH, 1);
+    assertThat(consumer.getLastDeliveries().getBacklog()).isZero();
+    cluster.loop.advanceMs(5000);
+    AtomicInteger scanCount = new AtomicInteger();
+    cluster
+        .getShard(DISPATCH)
+        .store
+        .pauseScans(key -> key.table() == Tables.KEY && scanCount.incrementAndGet() < 0);
+
+    cluster.sendMessages(DISPATCH, "k7", "behind a timer");
+    cluster.loop.advanceMs(5000);
+    cluster.sendMessages(DISPATCH, "other", "ordinary");
+
+    assertThat(consumer.drainMessages()).containsExactly("ordinary");
+    assertThat(scanCount).hasValue(0);
+  }
+
+  @Test
+  void keyOfASkippedTimerIsDeliveredAfterAPurge() {
+    createDueTimers(1);
+    TestWorker consumer = cluster.subscribeWorker(DISPATCH, 1);
+
+    cluster.callAdmin(
+        RouteKeys.getQueueStart(DISPATCH),
+        ShardAdminRequest.newBuilder().setPurgeQueue(PurgeQueue.getDefaultInstance()));
+    cluster.sendMessages(DISPATCH, "k0", "ordinary");
+
+    assertThat(consumer.drainMessages()).containsExactly("ordinary");
+    assertNoRowIsLeft();
+  }
+
+  @Test
+  void timersAreNotSkippedBetweenTheReceivesOfAWorkerThatAcceptsThem() {
+    createDueTimers(2);
+    worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder()
+                .addQueueIds(DISPATCH)
+                .setCredit(1)
+                .setPolling(true)
+                .setAcceptsTimerNames(true));
+    Grant grant = worker.takeOnlyGrant();
+    worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+
+    assertThat(getFailureCode(cluster.subscribeWorker(DISPATCH, 1).getSubscription()))
+        .isEqualTo(FailureCode.UNSUPPORTED_VERSION);
+
+    worker.commit(grant);
+    cluster.loop.advanceMs(15_000);
+    cluster.sendMessages(DISPATCH, "other", "ordinary");
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).containsExactly("ordinary");
+  }
+
+  @Test
+  void workerOfAnEarlierReleaseIsRefusedAlthoughNoOtherAcceptsTimers() {
+    createDueTimers(1);
+
+    TestWorker oldWorker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(1).setConfirmsIsolation(true));
+
+    assertThat(getFailureCode(oldWorker.getSubscription()))
+        .isEqualTo(FailureCode.UNSUPPORTED_VERSION);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A queue has one order of ready keys, and a timer in it ends the subscription",
+      value =
+          "A timer keeps its turn while a worker that accepts it is subscribed, even a busy one",
       withExceptions = AssertionError.class)
   void workerThatKnowsNoTimersGetsTheMessageOfAKeyBehindOne() {
     for (String key : List.of("a", "b", "c")) {
@@ -420,6 +513,15 @@ class TimerTest {
   private void failOver(int credit) {
     cluster.failOver(DISPATCH);
     worker = subscribeWorker(credit);
+  }
+
+  /** Leaves a due timer in each of {@code keyCount} keys, and no worker. */
+  private void createDueTimers(int keyCount) {
+    for (int index = 0; index < keyCount; index++) {
+      commitTimers("k" + index, setTimer("k" + index, "deadline", 1000));
+    }
+    worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    cluster.loop.advanceMs(1100);
   }
 
   private void commitTimers(String key, OutgoingMessage... timers) {

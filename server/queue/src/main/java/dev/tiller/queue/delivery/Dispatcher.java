@@ -36,6 +36,7 @@ final class Dispatcher {
   private final LeaseTable leases;
   private final RunLoader loader;
   private final DeliveryResponder responder;
+  private final PollingWorkers pollingWorkers;
   private final BiConsumer<Subscription, Failure> accessFailureHandler;
   private final BacklogHints hints;
   private final GrantProbe grantProbe;
@@ -56,12 +57,14 @@ final class Dispatcher {
       LeaseTable leases,
       RunLoader loader,
       DeliveryResponder responder,
+      PollingWorkers pollingWorkers,
       BiConsumer<Subscription, Failure> accessFailureHandler) {
     this.runtime = runtime;
     this.keys = keys;
     this.leases = leases;
     this.loader = loader;
     this.responder = responder;
+    this.pollingWorkers = pollingWorkers;
     this.accessFailureHandler = accessFailureHandler;
     hints = new BacklogHints(runtime, responder);
     grantProbe = new GrantProbe(runtime);
@@ -302,13 +305,30 @@ final class Dispatcher {
   }
 
   private void onRunLoaded(Attachment attachment, KeyEntry entry, RunLoader.@Nullable Run run) {
-    if (run != null && needsTurn(attachment.subscription, entry)) {
+    if (run != null && canSkipTimer(attachment, entry)) {
+      runtime.deliveryMemory.releaseBytes(run.heapBytes);
+      keys.startSkippingTimers(entry.queue);
+      finishGrant(attachment.subscription, entry, null);
+      keys.resumeKey(entry);
+    } else if (run != null && needsTurn(attachment.subscription, entry)) {
       runtime.deliveryMemory.releaseBytes(run.heapBytes);
       requestTurn(attachment, entry);
     } else {
       finishGrant(attachment.subscription, entry, run);
     }
     activateQueue(attachment.subscribers);
+  }
+
+  /**
+   * Returns whether the key's head is a timer that no worker of its queue accepts. A worker of an
+   * earlier release, which confirms isolation, is refused instead, since it must be upgraded.
+   */
+  private boolean canSkipTimer(Attachment attachment, KeyEntry entry) {
+    return !entry.getHeadTimerName().isEmpty()
+        && !attachment.subscription.closed
+        && !attachment.subscription.confirmsIsolation
+        && attachment.subscribers.timerSubscriptionCount == 0
+        && !pollingWorkers.hasTimerWorker(entry.queue.queueId);
   }
 
   private boolean needsTurn(Subscription subscription, KeyEntry entry) {

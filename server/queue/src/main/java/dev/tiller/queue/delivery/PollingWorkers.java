@@ -22,7 +22,7 @@ final class PollingWorkers {
   private static final long SWEEP_INTERVAL_MS = 2000;
   private static final int POLLER_BYTES = 640;
 
-  private record Caller(String host, String principal) {}
+  private record Caller(String host, String principal, boolean acceptsTimers) {}
 
   /** The receives of one caller from one queue. */
   static final class Poller {
@@ -51,8 +51,8 @@ final class PollingWorkers {
   }
 
   /** Records the start of a receive. Returns null if subscriptions may need the memory. */
-  @Nullable Poller startReceive(int queueId, String host, String principal) {
-    Caller caller = new Caller(host, principal);
+  @Nullable Poller startReceive(int queueId, String host, String principal, boolean acceptsTimers) {
+    Caller caller = new Caller(host, principal, acceptsTimers);
     Poller poller = getPollers(queueId).get(caller);
     if (poller == null) {
       if (pool.isHalfFull() || !memory.tryReserve(POLLER_BYTES)) {
@@ -73,6 +73,11 @@ final class PollingWorkers {
     if (leases.hasLeases(workerId)) {
       poller.leasingWorkerId = workerId;
     }
+  }
+
+  /** Returns whether one of the queue's callers accepts timers. */
+  boolean hasTimerWorker(int queueId) {
+    return getPollers(queueId).keySet().stream().anyMatch(Caller::acceptsTimers);
   }
 
   /** Describes the callers that have no open receive. */

@@ -25,6 +25,9 @@ final class QueueSubscribers {
 
   int subscriptionCount;
 
+  /** The subscriptions that accept timers. */
+  int timerSubscriptionCount;
+
   /** The grants that have started. */
   long grantCount;
 

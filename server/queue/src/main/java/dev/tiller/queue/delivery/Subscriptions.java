@@ -63,7 +63,9 @@ public final class Subscriptions {
     runtime.addStopAction(memory::releaseAll);
     pollingWorkers = new PollingWorkers(runtime, leases);
     responder = new DeliveryResponder(runtime, leases);
-    dispatcher = new Dispatcher(runtime, keys, leases, loader, responder, this::failSubscription);
+    dispatcher =
+        new Dispatcher(
+            runtime, keys, leases, loader, responder, pollingWorkers, this::failSubscription);
     assignment = new WorkerAssignment(runtime.range, responder, dispatcher, runtime::createTimer);
     deletionReportTimer = runtime.createTimer(this::reportSkippedQueues);
   }
@@ -100,7 +102,10 @@ public final class Subscriptions {
     if (subscription.polling) {
       subscription.poller =
           pollingWorkers.startReceive(
-              request.getQueueIds(0), subscription.host, call.getPrincipal().getName());
+              request.getQueueIds(0),
+              subscription.host,
+              call.getPrincipal().getName(),
+              subscription.acceptsTimerNames);
     }
     subscription.skippedQueueIds = skippedQueueIds;
     if (!skippedQueueIds.isEmpty()) {
@@ -306,6 +311,10 @@ public final class Subscriptions {
     subscription.attachments.add(attachment);
     subscribers.availableAttachments.add(attachment);
     subscribers.subscriptionCount++;
+    if (subscription.acceptsTimerNames) {
+      subscribers.timerSubscriptionCount++;
+      keys.stopSkippingTimers(queue);
+    }
     assignment.addAttachment(attachment);
     dispatcher.activateQueue(subscribers);
   }
@@ -368,6 +377,9 @@ public final class Subscriptions {
       subscribers.availableAttachments.remove(attachment);
       subscribers.hintCandidates.remove(attachment);
       assignment.removeAttachment(attachment);
+      if (subscription.acceptsTimerNames) {
+        subscribers.timerSubscriptionCount--;
+      }
       if (--subscribers.subscriptionCount == 0) {
         subscribersByQueue.remove(subscribers.queue.queueId);
       }

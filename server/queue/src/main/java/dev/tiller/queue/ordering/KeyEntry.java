@@ -263,6 +263,16 @@ public final class KeyEntry {
     return messageCount > 0 && lease == null && retryAtMs == 0 && !parked && !suspended;
   }
 
+  /** Returns whether the key is ready, but only for a worker that its queue does not have. */
+  boolean isSkipped() {
+    return queue.skipsTimers && !headTimerName.isEmpty() && isReady();
+  }
+
+  /** Returns whether the key belongs in the ready list and is not in it. */
+  boolean canJoinReadyList() {
+    return isReady() && !inReadyList && !isSkipped();
+  }
+
   /** Moves the entry's size to {@code account}, or releases it if that is null. */
   void chargeMemory(MemoryBudget.@Nullable Account account) {
     if (account == chargedAccount) {

@@ -121,14 +121,14 @@ final class KeyPager {
     if (entry.messageCount > 0) {
       runtime.metrics.spilledKeys.increment();
       queue.recordSpilledKey(entry);
-      if (!entry.parked) {
+      if (!entry.parked && !entry.isSkipped()) {
         requestCycle(queue, entry.retryAtMs);
       }
     }
   }
 
   /** Makes a cycle start at the shard clock time {@code startMs}, or after the current one. */
-  private void requestCycle(QueueState queue, long startMs) {
+  void requestCycle(QueueState queue, long startMs) {
     queue.nextCycleMs = Math.min(queue.nextCycleMs, startMs);
     requestPageIfNeeded(queue);
   }
@@ -235,7 +235,7 @@ final class KeyPager {
   }
 
   private void onPage(QueueState queue, ScanResult page) {
-    List<ScannedKey> scannedKeys = parseKeys(page, evictedKeysByQueue.remove(queue.queueId));
+    List<ScannedKey> scannedKeys = parseKeys(queue, page, evictedKeysByQueue.remove(queue.queueId));
     RowKey firstExcessKey = loadOldestKeys(queue, scannedKeys);
     queue.pageRequested = false;
     RowKey nextKey = firstExcessKey != null ? firstExcessKey : page.nextKey();
@@ -270,15 +270,19 @@ final class KeyPager {
     }
   }
 
-  private List<ScannedKey> parseKeys(ScanResult page, Set<RowKey> evictedKeys) {
+  private List<ScannedKey> parseKeys(QueueState queue, ScanResult page, Set<RowKey> evictedKeys) {
     List<ScannedKey> scannedKeys = new ArrayList<>(page.rows().size());
     for (Row row : page.rows()) {
       KeyEntry entry = keys.findKey(row.key());
       if (entry == null && !evictedKeys.contains(row.key())) {
         KeyRow key = RowCodec.parseRow(KeyRow.parser(), row.value());
         boolean waiting = !key.hasLease() && !key.getParked() && key.getRetryAtMs() == 0;
-        scannedKeys.add(new ScannedKey(row.key(), key, waiting, key.getHeadStoredAtMs()));
-      } else if (entry != null && entry.isReady() && !entry.inReadyList) {
+        if (waiting && queue.skipsTimers && !key.getHeadTimerName().isEmpty()) {
+          queue.spilledInCycle = true;
+        } else {
+          scannedKeys.add(new ScannedKey(row.key(), key, waiting, key.getHeadStoredAtMs()));
+        }
+      } else if (entry != null && entry.canJoinReadyList()) {
         scannedKeys.add(new ScannedKey(row.key(), null, true, entry.headStoredAtMs));
       }
     }

@@ -170,6 +170,19 @@ public final class KeyTable {
     }
   }
 
+  /** Keeps further keys out of the ready list while their first message is a timer. */
+  public void startSkippingTimers(QueueState queue) {
+    queue.skipsTimers = true;
+  }
+
+  /** Loads the keys that were skipped since {@link #startSkippingTimers}, if any. */
+  public void stopSkippingTimers(QueueState queue) {
+    if (queue.skipsTimers) {
+      queue.skipsTimers = false;
+      pager.requestCycle(queue, 0);
+    }
+  }
+
   /**
    * Returns whether a key of {@code queue} may be taken for a grant. The leases of earlier leaders
    * are loaded even beyond the budget, but never into the reserve.
@@ -292,7 +305,7 @@ public final class KeyTable {
     }
     long dueMs = entry.lease != null ? entry.lease.deadlineMs : entry.retryAtMs;
     timers.setTimer(entry, entry.isPrepared() ? 0 : dueMs);
-    if (entry.isReady() && !entry.inReadyList) {
+    if (entry.canJoinReadyList()) {
       if (pager.admitReadyKey(entry)) {
         addReadyKey(entry);
       }
@@ -333,7 +346,7 @@ public final class KeyTable {
 
   /** Adds a key to the ready list, however long that is. The caller must then reindex it. */
   void addKeyIfReady(KeyEntry entry) {
-    if (entry.isReady() && !entry.inReadyList) {
+    if (entry.canJoinReadyList()) {
       addReadyKey(entry);
     }
   }

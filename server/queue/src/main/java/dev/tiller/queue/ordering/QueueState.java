@@ -72,6 +72,9 @@ public final class QueueState {
   /** A worker has subscribed. Until then, the tail stays where it is. */
   boolean subscribed;
 
+  /** Keys whose first message is a timer stay outside the ready list, and cause no scan. */
+  boolean skipsTimers;
+
   /** {@link IdleKeyEvictor} has found the queue idle, and it has made no grant since. */
   boolean idle;
 
