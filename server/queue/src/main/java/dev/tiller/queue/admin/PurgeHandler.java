@@ -78,9 +78,7 @@ public final class PurgeHandler implements ShardComponent {
     }
     // A ticket that is issued after a wait would hide another purge's writes during that wait.
     Ticket renewedTicket = tickets.issueTicket();
-    RowKey from =
-        call.getCursorKey(
-            call.cursor.getDelayedMessagesPurged() ? Tables.KEY : Tables.DELAYED_MESSAGE);
+    RowKey from = getStartKey(call);
     RowKey receiptKey =
         StepReceipts.createKey(call.getRouteKey(), call.cursor.getPurgeToken(), RECEIPT_SUFFIX);
     receipts.runOnce(
@@ -100,8 +98,28 @@ public final class PurgeHandler implements ShardComponent {
                 from, call.cursor.getPurgeCutoff(), new RequestedStep(call, receiptKey)));
   }
 
+  /** A split may have given the cursor's timer to another shard. */
+  private RowKey getStartKey(AdminCall call) {
+    AdminCursor cursor = call.cursor;
+    if (cursor.getDelayedMessagesPurged()) {
+      return call.getCursorKey(Tables.KEY);
+    }
+    return !cursor.getTimerSuffix().isEmpty()
+            && runtime.getQueueRange(call.getQueueId()).contains(cursor.getTimerRouteKey())
+        ? new RowKey(Tables.TIMER, cursor.getTimerRouteKey(), cursor.getTimerSuffix())
+        : call.getCursorKey(Tables.DELAYED_MESSAGE);
+  }
+
   private void respondWithNextStep(AdminCall call, @Nullable RowKey nextKey, Ticket nextTicket) {
-    call.setNextCursor(nextKey, RouteKeys.getQueueEnd(call.getQueueId()));
+    if (nextKey != null && nextKey.table() == Tables.TIMER) {
+      call.response
+          .getNextCursorBuilder()
+          .setRouteKey(call.getRouteKey())
+          .setTimerRouteKey(nextKey.routeKey())
+          .setTimerSuffix(nextKey.suffix());
+    } else {
+      call.setNextCursor(nextKey, RouteKeys.getQueueEnd(call.getQueueId()));
+    }
     boolean delayedMessagesPurged = call.cursor.getDelayedMessagesPurged();
     if (!delayedMessagesPurged && !call.response.hasNextCursor()) {
       delayedMessagesPurged = true;

@@ -75,13 +75,13 @@ public final class QueuePurger {
   }
 
   /**
-   * Purges delayed messages or keys, depending on the table of {@code from}. The messages that
-   * arrived at or after the shard's counter {@code cutoff} stay.
+   * Purges timers, delayed messages or keys, depending on the table of {@code from}. The messages
+   * that arrived at or after the shard's counter {@code cutoff} stay.
    */
   void purgePage(RowKey from, long cutoff, Step step) {
     int queueId = RouteKeys.getQueueId(from.routeKey());
     growth.recordPurge(queueId);
-    if (from.table() == Tables.DELAYED_MESSAGE) {
+    if (from.table() != Tables.KEY) {
       delayedMessages.purgePage(from, PAGES_PER_STEP, cutoff, step::tryStartDeleting, step);
     } else {
       DependentTask load = new DependentTask();

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Submits a step for each queue whose first delayed message may be due on the wall clock. */
@@ -32,6 +33,7 @@ final class DelayTimers {
   private final ShardRuntime runtime;
   private final QueueStepRunner steps;
   private final DueHandler handler;
+  private final IntToLongFunction stepDelays;
   private final Consumer<RowKey> firstKeyListener;
   private final CoalescingTimer timer;
 
@@ -50,16 +52,18 @@ final class DelayTimers {
 
   /**
    * After each step, {@code firstKeyListener} gets a lower bound on the queue's committed index
-   * keys.
+   * keys. Before each, {@code stepDelays} gives the milliseconds that the queue must still wait.
    */
   DelayTimers(
       ShardRuntime runtime,
       QueueStepRunner steps,
       DueHandler handler,
+      IntToLongFunction stepDelays,
       Consumer<RowKey> firstKeyListener) {
     this.runtime = runtime;
     this.steps = steps;
     this.handler = handler;
+    this.stepDelays = stepDelays;
     this.firstKeyListener = firstKeyListener;
     timer = runtime.createTimer(this::submitDueSteps);
   }
@@ -100,12 +104,23 @@ final class DelayTimers {
     long nowMs = runtime.loop.getWallClockMs();
     while (!scheduledKeys.isEmpty() && getFirstDueMs() < nowMs) {
       int queueId = RouteKeys.getQueueId(requireNonNull(scheduledKeys.pollFirst()).routeKey());
-      steps.submitStep(queueId, onFinished -> runHandler(queueId, onFinished));
+      submitStep(queueId);
     }
     scheduleTimer();
   }
 
+  private void submitStep(int queueId) {
+    steps.submitStep(queueId, onFinished -> runHandler(queueId, onFinished));
+  }
+
   private void runHandler(int queueId, Runnable onFinished) {
+    long delayMs = stepDelays.applyAsLong(queueId);
+    if (delayMs > 0) {
+      // The wait is outside the step, so that the queue can be purged meanwhile.
+      runtime.scheduleTask(delayMs, () -> submitStep(queueId));
+      onFinished.run();
+      return;
+    }
     handler.onDue(
         firstKeys.remove(queueId),
         nextKey -> {

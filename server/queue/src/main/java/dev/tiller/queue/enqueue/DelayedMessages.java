@@ -24,6 +24,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.ScanResult;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -48,8 +49,11 @@ public final class DelayedMessages {
 
   private static final long ALL_NUMBERS = Long.MAX_VALUE;
 
-  /** The suffix of a purge's cursor while it waits for the indexing. No row has a lower one. */
-  private static final ByteString INDEXING_SUFFIX = ByteString.fromHex("00");
+  /**
+   * The suffix of a purge's cursor once the shard's unindexed timers are deleted. No row has a
+   * lower one. Before that, it is empty or, from a leader of release 0.5.1, has one byte.
+   */
+  private static final ByteString TIMERS_PURGED_SUFFIX = ByteString.fromHex("0000");
 
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
@@ -80,17 +84,21 @@ public final class DelayedMessages {
     this.metadata = metadata;
     rows = new DelayedRows(runtime.store, queues);
     steps = new QueueStepRunner(runtime, queues);
-    unindexedTimers = new UnindexedTimers(runtime, queues, steps, this::indexTimer);
+    DelayPacer pacer = new DelayPacer(runtime, growth);
+    unindexedTimers = new UnindexedTimers(runtime, queues, steps, pacer, this::indexTimer);
     timers =
         new DelayTimers(
             runtime,
             steps,
-            new DueMessageMover(runtime, queues, rows, unindexedTimers, writer),
+            new DueMessageMover(runtime, queues, rows, unindexedTimers, pacer, writer),
+            pacer::takeMoveDelayMs,
             this::storeMinDueTime);
   }
 
   /**
    * Deletes {@code pageCount} pages of a queue's delayed messages, from the row key {@code from}.
+   * At the start of the shard's range, it first deletes the unindexed timers, and {@code from} and
+   * the next key may then be in {@link Tables#TIMER}.
    *
    * @param cutoff the messages with this or a higher number stay
    * @param guard is asked after the last wait; if it returns false, nothing else happens
@@ -101,11 +109,16 @@ public final class DelayedMessages {
         from,
         pageCount,
         (queue, page) -> {
+          if (mustPurgeTimers(queue, from)) {
+            purgePage(
+                RowKey.of(Tables.TIMER, queue.range.start()), pageCount, cutoff, guard, callback);
+            return;
+          }
           if (!guard.getAsBoolean()) {
             return;
           }
-          if (mustIndexTimers(queue, from)) {
-            callback.onPurged(0, new RowKey(from.table(), from.routeKey(), INDEXING_SUFFIX));
+          if (from.table() == Tables.TIMER) {
+            purgeTimers(queue, page, cutoff, callback);
           } else if (queue.getCounts().getLegacyPurgeNumber() == ALL_NUMBERS
               || runtime.catalog.isDeleted(queue.queueId)) {
             List<Row> purgedRows =
@@ -301,18 +314,30 @@ public final class DelayedMessages {
     growth.recordQuotaUse(table, routeKey, keyBytes, row.getContentBytes(), sign);
   }
 
-  /** A purge that enters the shard has all timers indexed, and waits for that. */
-  private boolean mustIndexTimers(QueueState queue, RowKey cursor) {
-    if (runtime.catalog.isDeleted(queue.queueId)) {
-      return false;
+  /** Timers only become delayed messages, so a purge that enters the shard visits them first. */
+  private boolean mustPurgeTimers(QueueState queue, RowKey cursor) {
+    return cursor.table() == Tables.DELAYED_MESSAGE
+        && cursor.compareTo(createFirstPurgeKey(queue)) < 0
+        && TimerRows.hasUnindexedTimers(queue.getCounts())
+        && !runtime.catalog.isDeleted(queue.queueId);
+  }
+
+  private static RowKey createFirstPurgeKey(QueueState queue) {
+    return new RowKey(Tables.DELAYED_MESSAGE, queue.range.start(), TIMERS_PURGED_SUFFIX);
+  }
+
+  private void purgeTimers(QueueState queue, ScanResult page, long cutoff, PurgeCallback callback) {
+    long purgedCount = 0;
+    for (Row row : page.rows()) {
+      TimerRow timer = RowCodec.parseRow(TimerRow.parser(), row.value());
+      if (timer.hasRecord() && timer.getNumber() < cutoff && !rows.isCancelled(timer.getNumber())) {
+        unindexedTimers.removeTimer(queue, timer);
+        timerRows.writeRow(row.key(), null);
+        purgedCount++;
+      }
     }
-    if (cursor.suffix().isEmpty() && TimerRows.hasUnindexedTimers(queue.getCounts())) {
-      TimerRows.requestIndexing(queues.editCounts(queue), metadata.getRow().getNextNumber());
-      unindexedTimers.scheduleSweep(queue.range, queue.getCounts());
-      return true;
-    }
-    return cursor.suffix().equals(INDEXING_SUFFIX)
-        && queue.getCounts().getTimerIndexEndNumber() != 0;
+    RowKey nextKey = page.nextKey();
+    callback.onPurged(purgedCount, nextKey != null ? nextKey : createFirstPurgeKey(queue));
   }
 
   private void purgeMessage(QueueState queue, Row row) {

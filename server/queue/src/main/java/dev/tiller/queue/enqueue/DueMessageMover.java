@@ -27,6 +27,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
   private final QueueTable queues;
   private final DelayedRows rows;
   private final UnindexedTimers unindexedTimers;
+  private final DelayPacer pacer;
   private final MessageWriter writer;
 
   /** The message rows that running steps have chosen. Beyond one page, a step takes one message. */
@@ -37,7 +38,9 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       QueueTable queues,
       DelayedRows rows,
       UnindexedTimers unindexedTimers,
+      DelayPacer pacer,
       MessageWriter writer) {
+    this.pacer = pacer;
     this.unindexedTimers = unindexedTimers;
     this.runtime = runtime;
     this.queues = queues;
@@ -87,6 +90,9 @@ final class DueMessageMover implements DelayTimers.DueHandler {
           } else if (!precedesUnindexedTimers(queue, page.rows().get(0))) {
             // A key's earlier timer may not be indexed yet. The sweep's steps alternate with these.
             unindexedTimers.scheduleSweep(queue.range, queue.getCounts());
+            if (unindexedTimers.isSweepStalled(queue)) {
+              pacer.postponeMove(queue.queueId);
+            }
             onFinished.accept(page.rows().get(0).key());
           } else {
             movePage(queue, page, nextKey -> findNextKey(nextKey, to, onFinished));
@@ -101,6 +107,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
   private void movePage(QueueState queue, ScanResult page, Consumer<@Nullable RowKey> onMoved) {
     List<RowKey> messageKeys = new ArrayList<>();
     long initialBytes = movingBytes;
+    long rewriteBytes = 0;
     int rowCount = 0;
     do {
       Row row = page.rows().get(rowCount++);
@@ -108,12 +115,16 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       if (queue.range.contains(reference.getRouteKey())) {
         messageKeys.add(DelayedRows.getMessageKey(row.key(), reference));
         movingBytes += reference.getSizeBytes();
+        rewriteBytes +=
+            DelayPacer.estimateRewriteBytes(reference.getKey().size(), reference.getSizeBytes());
       } else {
         rows.deleteIndexRow(queue, row.key());
       }
     } while (rowCount < page.rows().size()
         && movingBytes < runtime.sizes.pageBytes()
+        && rewriteBytes < pacer.getMaxStepBytes()
         && precedesUnindexedTimers(queue, page.rows().get(rowCount)));
+    pacer.recordStep(rewriteBytes);
     long pageBytes = movingBytes - initialBytes;
     RowKey nextKey =
         rowCount < page.rows().size() ? page.rows().get(rowCount).key() : page.nextKey();

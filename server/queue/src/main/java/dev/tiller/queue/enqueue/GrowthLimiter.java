@@ -67,6 +67,14 @@ public final class GrowthLimiter {
   /** Counts each queue up to its allowance, so that one large commit blocks only its queues. */
   private long shardGrowthBytes;
 
+  /**
+   * The delayed messages that have joined their keys, less what commits have deleted. They have an
+   * allowance of their own, or they would use up that of the commits that set the next timers.
+   */
+  private final Int2LongMap dueBytesByQueue = new Int2LongOpenHashMap(0);
+
+  private long shardDueBytes;
+
   /** The net growth of each queue while it was blocked. */
   private final Int2LongMap blockedBytesByQueue = new Int2LongOpenHashMap(0);
 
@@ -252,6 +260,7 @@ public final class GrowthLimiter {
   /** Restores the allowance of a queue whose messages are being deleted. */
   public void recordPurge(int queueId) {
     addGrowth(queueId, -growthBytesByQueue.get(queueId));
+    addDueBytes(queueId, -dueBytesByQueue.get(queueId));
     quotas.recordUnmeasuredDeletion(queueId);
   }
 
@@ -302,6 +311,8 @@ public final class GrowthLimiter {
     if (!store.isDiskReserveLow()) {
       growthBytesByQueue.clear();
       shardGrowthBytes = 0;
+      dueBytesByQueue.clear();
+      shardDueBytes = 0;
       blockedBytesByQueue.clear();
       shardBlockedBytes = 0;
       peakOutboxBytes = 0;
@@ -334,6 +345,26 @@ public final class GrowthLimiter {
     }
   }
 
+  /** Counts a delayed message that joins its key. */
+  void recordDueMessage(MessageView message) {
+    if (store.isDiskReserveLow()) {
+      addDueBytes(
+          RouteKeys.getQueueId(message.routeKey()),
+          measureMessage(message.key().getLength(), message.content()));
+    }
+  }
+
+  /** Returns whether a queue's due messages must wait until earlier ones have been consumed. */
+  boolean isDueAllowanceUsed(int queueId) {
+    return store.isDiskReserveLow()
+        && (shardDueBytes >= SHARD_ALLOWANCE_BYTES
+            || dueBytesByQueue.get(queueId) >= QUEUE_ALLOWANCE_BYTES);
+  }
+
+  private void addDueBytes(int queueId, long addedBytes) {
+    shardDueBytes += addAllowanceUse(dueBytesByQueue, queueId, addedBytes);
+  }
+
   /** Returns whether a queue's consumers wait for a hold, and such a wait has been long. */
   private boolean isQueueBlocked(int queueId) {
     return holds.hasWaitingKeys(
@@ -341,13 +372,20 @@ public final class GrowthLimiter {
   }
 
   private void addGrowth(int queueId, long addedBytes) {
-    long oldBytes = growthBytesByQueue.get(queueId);
-    long newBytes = oldBytes + addClampedBytes(growthBytesByQueue, queueId, addedBytes);
-    shardGrowthBytes +=
-        Math.min(newBytes, QUEUE_ALLOWANCE_BYTES) - Math.min(oldBytes, QUEUE_ALLOWANCE_BYTES);
+    shardGrowthBytes += addAllowanceUse(growthBytesByQueue, queueId, addedBytes);
+    if (addedBytes < 0) {
+      addDueBytes(queueId, addedBytes);
+    }
     if (addedBytes < 0 || isQueueBlocked(queueId)) {
       shardBlockedBytes += addClampedBytes(blockedBytesByQueue, queueId, addedBytes);
     }
+  }
+
+  /** Adds to the entry of {@code queueId}, and returns its change within the queue's allowance. */
+  private static long addAllowanceUse(Int2LongMap bytesByQueue, int queueId, long addedBytes) {
+    long oldBytes = bytesByQueue.get(queueId);
+    long newBytes = oldBytes + addClampedBytes(bytesByQueue, queueId, addedBytes);
+    return Math.min(newBytes, QUEUE_ALLOWANCE_BYTES) - Math.min(oldBytes, QUEUE_ALLOWANCE_BYTES);
   }
 
   /** Adds to the entry of {@code queueId}, whose minimum is 0, and returns its actual change. */

@@ -216,6 +216,7 @@ public final class MessageWriter {
   void storeDueRecord(TransferRecord record) {
     MessageView message = MessageView.copyOf(record.getMessage());
     recordQuotaUse(Tables.DELAYED_MESSAGE, message, -1);
+    growth.recordDueMessage(message);
     storeMessage(message, RecordView.selectExtras(record));
   }
 

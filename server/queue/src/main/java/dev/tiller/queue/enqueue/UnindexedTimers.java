@@ -14,6 +14,7 @@ import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
@@ -53,6 +54,9 @@ public final class UnindexedTimers {
     /** Of the timers that the sweep has kept, and of those that were set since it began. */
     long minDueMs = Long.MAX_VALUE;
 
+    /** The timer at the cursor waits for disk space. */
+    boolean stalled;
+
     Sweep(QueueState queue, long endDueMs) {
       this.endDueMs = endDueMs;
       endNumber = queue.getCounts().getTimerIndexEndNumber();
@@ -62,15 +66,24 @@ public final class UnindexedTimers {
 
   private final ShardRuntime runtime;
   private final QueueTable queues;
+  private final DelayPacer pacer;
   private final Indexer indexer;
   private final DelayTimers schedule;
   private final Int2ObjectMap<Sweep> sweepsByQueue = new Int2ObjectOpenHashMap<>();
 
-  UnindexedTimers(ShardRuntime runtime, QueueTable queues, QueueStepRunner steps, Indexer indexer) {
+  UnindexedTimers(
+      ShardRuntime runtime,
+      QueueTable queues,
+      QueueStepRunner steps,
+      DelayPacer pacer,
+      Indexer indexer) {
+    this.pacer = pacer;
     this.runtime = runtime;
     this.queues = queues;
     this.indexer = indexer;
-    schedule = new DelayTimers(runtime, steps, this::runStep, firstKey -> {});
+    schedule =
+        new DelayTimers(
+            runtime, steps, this::runStep, queueId -> pacer.getStepDelayMs(), firstKey -> {});
   }
 
   /** Returns the complete record of a timer whose row has one. */
@@ -128,6 +141,12 @@ public final class UnindexedTimers {
     if (scheduleKey != null) {
       schedule.scheduleKey(scheduleKey);
     }
+  }
+
+  /** Returns whether the sweep of {@code queue} waits for disk space. */
+  boolean isSweepStalled(QueueState queue) {
+    Sweep sweep = sweepsByQueue.get(queue.queueId);
+    return sweep != null && sweep.stalled;
   }
 
   void startSweeps() {
@@ -212,7 +231,9 @@ public final class UnindexedTimers {
     QueueRowOrBuilder counts = queue.getCounts();
     long nowMs = Math.max(0, runtime.loop.getWallClockMs());
     Sweep sweep = sweepsByQueue.get(queue.queueId);
-    if (sweep != null) {
+    if (sweep != null && sweep.stalled && !hasSpaceToIndex(counts)) {
+      onFinished.accept(DelayedRows.getIndexBound(queue.range, nowMs + runtime.timing.tickMs()));
+    } else if (sweep != null) {
       TableScan.scanReservedRows(
           runtime,
           runtime.pageMemory,
@@ -240,19 +261,36 @@ public final class UnindexedTimers {
     runtime.store.afterCommit(() -> onFinished.accept(DelayedRows.getIndexBound(queue.range, 0)));
   }
 
+  /** Only timers that are about to be due may use the disk's reserve, and not its last part. */
+  private boolean hasSpaceToIndex(QueueRowOrBuilder counts) {
+    return runtime.store.getDiskReserve() != DiskReserve.EXHAUSTED
+        && (!runtime.store.isDiskFull()
+            || getMinDueMs(counts) - computeLeadMs(counts) <= runtime.loop.getWallClockMs());
+  }
+
   private void indexPage(QueueState queue, Sweep sweep, ScanResult page) {
+    long maxBytes = hasSpaceToIndex(queue.getCounts()) ? pacer.getMaxStepBytes() : 0;
+    long rewriteBytes = 0;
+    RowKey nextKey = page.nextKey();
+    sweep.stalled = false;
     for (Row row : page.rows()) {
       TimerRow timer = RowCodec.parseRow(TimerRow.parser(), row.value());
       if (!timer.hasRecord()) {
         continue;
       }
-      if (timer.getDueMs() < sweep.endDueMs || timer.getNumber() < sweep.endNumber) {
-        indexer.indexTimer(queue, row.key(), timer);
-      } else {
+      if (timer.getDueMs() >= sweep.endDueMs && timer.getNumber() >= sweep.endNumber) {
         sweep.minDueMs = Math.min(sweep.minDueMs, timer.getDueMs());
+      } else if (rewriteBytes < maxBytes) {
+        indexer.indexTimer(queue, row.key(), timer);
+        rewriteBytes +=
+            DelayPacer.estimateRewriteBytes(row.key().suffix().size(), row.value().size());
+      } else {
+        sweep.stalled = maxBytes == 0;
+        nextKey = row.key();
+        break;
       }
     }
-    RowKey nextKey = page.nextKey();
+    pacer.recordStep(rewriteBytes);
     if (nextKey != null) {
       sweep.cursor = nextKey;
       return;
