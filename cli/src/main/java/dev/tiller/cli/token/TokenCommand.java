@@ -158,11 +158,20 @@ public final class TokenCommand {
         throw createUsageError("--finish and --cancel are mutually exclusive");
       }
       if (finish || cancel) {
+        String age = finish ? "older" : "newer";
         requireConfirmation(
             "Every client that uses the %s secret of token %s will be refused."
-                .formatted(finish ? "older" : "newer", name));
+                .formatted(age, name));
+        boolean wasRotating =
+            admin.listTokens().join().stream()
+                .anyMatch(token -> token.name().equals(name) && token.rotating());
+        // Without a second secret, this still confirms an earlier revocation.
         (finish ? admin.finishTokenRotation(name) : admin.cancelTokenRotation(name)).join();
-        printResult(Map.of("name", name, "rotating", false), "Token " + name + " has one secret.");
+        printResult(
+            Map.of("name", name, "rotating", false),
+            wasRotating
+                ? "Revoked the %s secret of token %s.".formatted(age, name)
+                : "Token %s had only one secret, which stays valid.".formatted(name));
       } else {
         String secret = admin.rotateToken(name).join();
         printResult(new Created(name, secret), secret);

@@ -454,6 +454,21 @@ class EverydayCommandsTest {
   }
 
   @Test
+  void endOfARotationSaysWhetherItRevokedASecret() throws IOException {
+    runJson("token create rotated --consume billing.*");
+    try {
+      runJson("token rotate rotated");
+
+      assertThat(runCommand("token rotate rotated --cancel --yes").output())
+          .contains("Revoked the newer secret");
+      assertThat(runCommand("token rotate rotated --finish --yes").output())
+          .contains("only one secret, which stays valid");
+    } finally {
+      runJson("token revoke rotated --yes");
+    }
+  }
+
+  @Test
   void reportsClusterAndRefusesToRemoveBrokerWithReplicas() throws IOException {
     assertThat(runJson("cluster status").at("/brokers/0/up").asBoolean()).isTrue();
     assertThat(runCommand("cluster status --shards").output()).contains(cluster.getBootstrap());
