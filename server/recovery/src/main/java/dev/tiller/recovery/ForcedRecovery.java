@@ -34,7 +34,7 @@ public final class ForcedRecovery implements AutoCloseable {
     List<StoppedDirectory> directories = new ArrayList<>();
     try {
       for (Path path : StoppedDirectory.findDataDirectories(paths)) {
-        directories.add(new StoppedDirectory(path));
+        directories.add(new StoppedDirectory(path, MountTable.readTable()));
       }
       return new ForcedRecovery(directories, new Survey(directories, progressListener));
     } catch (IOException | RuntimeException e) {

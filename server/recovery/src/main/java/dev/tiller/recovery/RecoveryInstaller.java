@@ -64,6 +64,10 @@ public final class RecoveryInstaller {
 
   /** Returns the distinct data directories that are in {@code paths} or directly inside one. */
   public static List<Path> findDataDirectories(List<Path> paths) throws IOException {
+    // Each path must have one, or the broker of an unmounted volume would stay in the old cluster.
+    for (Path path : paths) {
+      StoppedDirectory.findDataDirectories(List.of(path));
+    }
     return StoppedDirectory.findDataDirectories(paths);
   }
 
@@ -78,7 +82,7 @@ public final class RecoveryInstaller {
    * @throws IllegalArgumentException if the recovery does not apply to the directory
    */
   public Optional<SavedMembership> checkDirectory(Path path) throws IOException {
-    try (StoppedDirectory directory = new StoppedDirectory(path)) {
+    try (StoppedDirectory directory = new StoppedDirectory(path, MountTable.readTable())) {
       SavedMembership saved = directory.readMembership();
       String clusterId =
           ClusterMetadata.fromRecords(saved.getRecordsList()).getCluster().getClusterId();

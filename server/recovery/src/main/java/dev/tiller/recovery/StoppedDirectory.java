@@ -29,7 +29,8 @@ final class StoppedDirectory implements BrokerData, AutoCloseable {
   private final DataDirectory directory;
   private @Nullable StoppedBroker broker;
 
-  StoppedDirectory(Path path) {
+  StoppedDirectory(Path path, MountTable mounts) throws IOException {
+    checkJournalReplayed(path, mounts);
     this.path = path;
     directory = DataDirectory.openReadOnly(path);
   }
@@ -54,9 +55,10 @@ final class StoppedDirectory implements BrokerData, AutoCloseable {
     return List.copyOf(directoriesByRealPath.values());
   }
 
-  /** Returns the modification time of the newest file. */
+  /** Returns the modification time of the store's newest file. */
   Instant readModificationTime() throws IOException {
-    try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+    try (Stream<Path> files =
+        Files.walk(DataDirectory.resolveStore(path), FileVisitOption.FOLLOW_LINKS)) {
       return Instant.ofEpochMilli(
           files
               .filter(Files::isRegularFile)
@@ -107,6 +109,25 @@ final class StoppedDirectory implements BrokerData, AutoCloseable {
   @Override
   public String toString() {
     return path.toString();
+  }
+
+  /**
+   * Throws if the file system has not replayed its journal. After a crash, it then lacks synced
+   * writes, and the log seems to end before them.
+   */
+  private static void checkJournalReplayed(Path path, MountTable mounts) throws IOException {
+    try (Stream<Path> entries = Files.list(DataDirectory.resolveStore(path))) {
+      // The log and the checkpoint store can be on different volumes.
+      for (Path entry : entries.filter(Files::isDirectory).toList()) {
+        String option = mounts.findNoReplayOption(entry.toRealPath()).orElse(null);
+        if (option != null) {
+          throw new IllegalArgumentException(
+              ("%s is mounted without its journal (%s), which can hide saved messages;"
+                      + " mount the disk, or a block-level copy of it, writable once and without that option")
+                  .formatted(path, option));
+        }
+      }
+    }
   }
 
   private StoppedBroker openBroker() {

@@ -48,7 +48,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private DataDirectory(Path root, @Nullable DirectoryLock lock) {
     this.root = root;
-    this.store = root.resolve("store");
+    this.store = resolveStore(root);
     this.lock = lock;
   }
 
@@ -73,7 +73,12 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Returns whether a broker has initialized {@code root}. */
   public static boolean hasStore(Path root) {
-    return Files.isDirectory(root.resolve("store"));
+    return Files.isDirectory(resolveStore(root));
+  }
+
+  /** Returns the subdirectory of {@code root} that has the log and the checkpoint store. */
+  public static Path resolveStore(Path root) {
+    return root.resolve("store");
   }
 
   /**
