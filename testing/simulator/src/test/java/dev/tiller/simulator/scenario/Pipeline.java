@@ -188,7 +188,13 @@ final class Pipeline {
   /** Returns the brokers, starting with the leader of the shard of {@link #KEY} in a queue. */
   List<SimulatedBroker> listReplicas(String queue) {
     List<SimulatedBroker> brokers = new ArrayList<>(listBrokers());
-    Collections.swap(brokers, 0, findShard(queue).leaderId() - 1);
+    int leaderId = findShard(queue).leaderId();
+    // After an election, the status names no leader until the next heartbeat.
+    for (int pollCount = 0; leaderId == 0 && pollCount < 10; pollCount++) {
+      runForMs(100);
+      leaderId = findShard(queue).leaderId();
+    }
+    Collections.swap(brokers, 0, leaderId - 1);
     return brokers;
   }
 
