@@ -15,7 +15,7 @@ and delayed every join with a dead seed, which failed two existing tests.
 | All seeds must answer and agree | One dead seed would prevent every join. |
 | **`cluster-id` if set; else a cluster that lists the address; else a majority of the other seeds** | Chosen. A disk replacement still needs only one seed. |
 
-A broker can still join the wrong cluster without the setting: if both clusters list its address, or if most of its seeds are outdated and the others are down.
+A broker can still join the wrong cluster without the setting: if [both clusters list its address](emptied-broker-joins-first-of-two-clusters.md) and its own seeds are down, or if most of its seeds are outdated and the others are down.
 The harm came from the stop probe, so `SeedCheck` fails that while a seed of another cluster lists the address. Failing for any seed of another cluster was
 rejected, because a correct broker with one outdated seed could then not be restarted to remove that seed. Only seeds that are no members are asked,
 so a probe normally sends nothing more. The check sees nothing while those seeds are down.

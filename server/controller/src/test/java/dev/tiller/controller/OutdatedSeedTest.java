@@ -64,6 +64,36 @@ class OutdatedSeedTest {
   }
 
   @Test
+  void emptiedBrokerWaitsWhileTwoClustersListItsAddress() {
+    FakeBroker broker = stopAndEmptyBroker(5);
+    otherMemberAddresses.add(broker.address);
+
+    startWithOutdatedSeed(broker);
+    cluster.loop.advanceMs(30_000);
+    assertThat(broker.agent.getClusterId()).isEmpty();
+
+    broker.resolvedAddresses.clear();
+    cluster.loop.advanceMs(10_000);
+    assertThat(broker.agent.getClusterId()).isEqualTo(clusterId);
+    assertThat(broker.agent.getBrokerId()).isEqualTo(5);
+  }
+
+  @Test
+  void emptiedBrokerJoinsAlthoughASeedNeverAnswers() {
+    cluster.network.listen(
+        "silent:7400",
+        List.of(cluster.loop),
+        connection -> new MeteredConnection(cluster, connection, call -> {}));
+    FakeBroker broker = stopAndEmptyBroker(5);
+    broker.seedAddresses = List.of("broker2:7400", "silent:7400");
+
+    broker.startProcess();
+    cluster.loop.advanceMs(2000);
+
+    assertThat(broker.agent.getBrokerId()).isEqualTo(5);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "An empty disk does not name its cluster",
       withExceptions = AssertionError.class)

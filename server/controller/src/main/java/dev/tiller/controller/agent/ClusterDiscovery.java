@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to fill an empty metadata cache from the seeds, which binds the process to a cluster.
  * Another cluster may have reused a seed's address. So it chooses the configured cluster, or
- * without one the first that lists this broker's address, or else that of a majority of the other
- * seeds. Owned by the agent's loop.
+ * without one the only one that lists this broker's address, or else that of a majority of the
+ * other seeds. Owned by the agent's loop.
  */
 final class ClusterDiscovery {
   private final AgentContext context;
@@ -28,6 +28,7 @@ final class ClusterDiscovery {
   private final Set<String> pendingAddresses;
   private final Map<String, String> clusterIdsByAddress = new TreeMap<>();
   private final Map<String, MetadataUpdate> updatesByClusterId = new TreeMap<>();
+  private final Map<String, MetadataUpdate> listingUpdatesByClusterId = new TreeMap<>();
   private boolean finished;
 
   ClusterDiscovery(AgentContext context, MetadataSynchronizer.Callback callback) {
@@ -78,25 +79,46 @@ final class ClusterDiscovery {
     String clusterId = metadata.getCluster().getClusterId();
     clusterIdsByAddress.put(address, clusterId);
     updatesByClusterId.put(clusterId, update);
-    boolean isOwnCluster =
-        expectedClusterId.isEmpty()
-            ? metadata.findBrokerId(context.configuration().address()) != 0
-            : expectedClusterId.equals(clusterId);
-    if (!finished && isOwnCluster) {
+    if (!finished && expectedClusterId.equals(clusterId)) {
       adoptCluster(update);
+    } else if (expectedClusterId.isEmpty()
+        && metadata.findBrokerId(context.configuration().address()) != 0) {
+      listingUpdatesByClusterId.putIfAbsent(clusterId, update);
+      // The other seeds may show a second such cluster, but a silent one must not delay the join
+      // until its connect fails.
+      context
+          .getLoop()
+          .schedule(
+              context.configuration().routerSettings().silenceTimeoutMs(), this::chooseCluster);
     }
     onQueryEnded(address);
   }
 
   private void onQueryEnded(String address) {
     pendingAddresses.remove(address);
-    if (finished || !pendingAddresses.isEmpty()) {
+    if (pendingAddresses.isEmpty()) {
+      chooseCluster();
+    }
+  }
+
+  private void chooseCluster() {
+    if (finished) {
       return;
     }
     if (!expectedClusterId.isEmpty()) {
       refuseJoin(
           "cluster-id is %s but the seeds that answer belong to %s"
               .formatted(expectedClusterId, clusterIdsByAddress));
+      return;
+    }
+    if (listingUpdatesByClusterId.size() > 1) {
+      refuseJoin(
+          "several clusters list this broker's address: the seeds belong to %s; set cluster-id"
+              .formatted(clusterIdsByAddress));
+      return;
+    }
+    if (!listingUpdatesByClusterId.isEmpty()) {
+      adoptCluster(listingUpdatesByClusterId.values().iterator().next());
       return;
     }
     for (Map.Entry<String, MetadataUpdate> entry : updatesByClusterId.entrySet()) {
