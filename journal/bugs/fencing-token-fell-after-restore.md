@@ -7,7 +7,7 @@
 **Fix.** A leader that has applied a batch of a running predecessor cannot come from such copies, and no longer reads the clock. Failovers and transfers therefore leave the tokens alone.
 A split's child first still read the clock, since it had applied nothing. It now inherits that knowledge from its parent's replica on the same broker.
 
-**Still open.** The clock is read by the first leader after all replicas restarted, and by a restarted replica of a shard that has written nothing since.
+**Still open.** The clock is read by the first leader after all replicas restarted, and by a restarted replica that is elected before [its leader has logged a batch for it](idle-shard-raised-tokens-after-one-restart.md).
 A restart with a fast clock looks exactly like a restart from old copies after a long time, in which the tokens must rise. No fix can keep both promises while all clocks are wrong:
 
 1. Let the disks have token N at time T, and let all brokers start from them with clocks that say T + 1 day.
@@ -20,7 +20,7 @@ A restart with a fast clock looks exactly like a restart from old copies after a
 | Never raise them at an election | It fixes this bug wholly, but brokers that start from copies would repeat tokens and message IDs under correct clocks. |
 | A restore adds a margin of years | A later restore of an earlier backup would fall below the first restored cluster, without any clock fault. |
 | A restore puts its time into the high bits | The counter needs 52 bits, which leaves 11 for that time. |
-| Raise them to the median of several brokers' clocks | It needs new messages, and does not help a single broker. |
+| Raise them to the median of several brokers' clocks | It would mask one fast clock when all replicas restart, and is the only option left. But no message between brokers carries a clock, and the first leader would have to wait for a new one. It does not help a single broker. |
 
 **Cost.** One comparison per applied entry.
 

@@ -110,6 +110,17 @@ public final class QueueService implements ShardService {
     }
   }
 
+  /**
+   * Until that replica has applied a batch, it would raise the fencing tokens to its own clock as
+   * the next leader.
+   */
+  @Override
+  public void onReplicaVerified() {
+    if (recovered) {
+      runtime.store.requestCommit();
+    }
+  }
+
   @Override
   public void stop() {
     Failure failure =

@@ -448,6 +448,10 @@ final class LeaderRowStore extends AbstractRowStore {
     }
   }
 
+  void onBarrierApplied() {
+    service.onReplicaVerified();
+  }
+
   /** Releases the batch of the oldest held entry, unless a later leader proposed that entry. */
   void onEntryReleased() {
     if (releasedBatch < committedBatch) {

@@ -490,6 +490,8 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
     if (entry.hasMembership()) {
       // The sole-copy marker follows the checkpointed membership.
       rows.writeCheckpoint();
+    } else if (entry.hasBarrier() && session != null) {
+      session.onBarrierApplied();
     }
     if (!entry.hasPayload()) {
       return;

@@ -18,6 +18,9 @@ public interface ShardService {
   /** Runs for each batch once it is committed, before its {@link RowStore#afterCommit} actions. */
   default void onBatchCommitted(long batch) {}
 
+  /** Runs once a restarted or new replica has caught up and its barrier entry is committed. */
+  default void onReplicaVerified() {}
+
   /** Cancels timers. The host fails the unanswered calls, and the store must not be used again. */
   void stop();
 

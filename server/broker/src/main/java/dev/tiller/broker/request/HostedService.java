@@ -51,6 +51,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public void onReplicaVerified() {
+    delegate.onReplicaVerified();
+  }
+
+  @Override
   public long getOperationCount() {
     return delegate.getOperationCount();
   }

@@ -29,6 +29,20 @@ class FencingTokenScenarioTest {
   }
 
   @ScenarioTest
+  void tokenRisesAcrossARestoreAfterAnIdleShardMovedToARestartedLeader(Pipeline source) {
+    source.saveMessages(KEY, "a");
+    source.awaitResult(source.getCluster().createBackup());
+    source.runForMs(60_000);
+    SimulatedBroker follower = source.listReplicas(INPUT).get(1);
+    restartWithFastClock(follower);
+    source.runForMs(3000);
+
+    source.transferLeadership(source.findShard(INPUT).shardId(), follower);
+
+    verifyTokenRisesAcrossRestore(source);
+  }
+
+  @ScenarioTest
   void tokenRisesAcrossARestoreAfterASplitUnderFastClocks(Pipeline source) {
     source.saveMessages(KEY, "a");
     source.awaitResult(source.getCluster().createBackup());
