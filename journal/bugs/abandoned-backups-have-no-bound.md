@@ -12,4 +12,4 @@
 
 **Restores.** The first fix left their loads out. A load now counts as its eight threads until all of them have ended, so four abandoned ones close a location.
 
-**Tests.** `CutUploaderTest`, `BackupLoadTest`.
+**Tests.** `CutUploaderTest`, `BackupLoadTest`. The latter fails if loads are not counted.

@@ -19,3 +19,12 @@ Brokers remember arbiters in memory only, so that a restart frees them from an i
 
 **What remains.** If the earlier arbiter has executed its order and is down, that restart leaves it alone in a cluster of its own.
 `InterruptedInitTest.overlappingInitsFormOneClusterAfterTheSharedBrokersRestart` is expected to fail.
+
+No fix can also let the shared brokers outlive that arbiter:
+
+1. Let a be the arbiter of `init a b c`, and let it fail either just before or just after it executes its own order. No other broker has an order yet.
+2. b and c have received the same messages in both runs, so `init b c d` has the same outcome in both.
+3. If it is refused, one failed broker keeps them out of every cluster. If it succeeds, a is alone in the second run.
+
+Storing the arbiter on disk only replaces the restart by erasing b and c, with the same effect. Letting another broker execute its order first moves the case to that broker.
+a cannot erase itself either: its directory looks like an early copy from a cluster that did form. That cluster has never served, so erasing a by hand loses nothing.

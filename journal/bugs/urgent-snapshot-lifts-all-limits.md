@@ -8,4 +8,4 @@
 
 **Cost.** None was measured. RocksDB has one limiter, so that store's compactions still run without the limit.
 
-**Tests.** In `SnapshotThrottleTest`: `onlyUrgentChunksDoNotYieldToTheLog` and `urgentSnapshotLiftsTheLimitOfOnlyTheReceiversStore`.
+**Tests.** In `SnapshotThrottleTest`: `onlyUrgentChunksDoNotYieldToTheLog` and `urgentSnapshotLiftsTheLimitOfOnlyTheReceiversStore`. Both fail if urgent chunks lift the shared rate again.
