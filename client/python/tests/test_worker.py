@@ -179,8 +179,13 @@ class WorkerTest(unittest.TestCase):
         async def wait_beside_task() -> None:
             task = asyncio.create_task(receive_signal())
             self.client.wait_for_shutdown()
+            self.assertFalse(task.cancel(), "wait_for_shutdown returned before the signal")
             await task
 
+        # Without this timer, a blocked loop would make the test hang.
+        timer = threading.Timer(TIMEOUT_S, self.client.close, [0])
+        timer.start()
+        self.addCleanup(timer.cancel)
         asyncio.run(wait_beside_task())
 
     def test_returned_generator_is_nacked(self) -> None:
