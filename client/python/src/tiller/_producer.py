@@ -16,6 +16,7 @@ from ._errors import (
     get_refusal,
     mark_unconfirmed,
 )
+from ._event_loop import wait_for_condition
 from ._limits import check_limits
 from ._messages import Destination, Topic, encode_message
 from ._process import ProcessLocal, get_process_key
@@ -263,8 +264,7 @@ class Producer(Closeable):
         if threading.current_thread() is self._thread:
             raise RuntimeError("a callback of a send cannot wait for its producer to close")
         # Unlike a join, this releases the lock, which a signal handler's thread may hold in `send`.
-        with self._condition:
-            self._condition.wait_for(lambda: self._has_ended, deadline - time.monotonic())
+        wait_for_condition(self._condition, lambda: self._has_ended, deadline)
         self._aborted.set()
         self._abort_sends()
 
