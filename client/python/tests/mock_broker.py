@@ -20,6 +20,7 @@ class Request(NamedTuple):
     body: JsonObject
     byte_count: int
     client_port: int
+    headers: dict[str, str]
 
 
 class MockBroker(ThreadingHTTPServer):
@@ -79,7 +80,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         action = self.path.partition("?")[0].rpartition("/")[2]
         body = json.loads(content or "{}")
-        request = Request(action, self.path, body, len(content), self.client_address[1])
+        headers = dict(self.headers.items())
+        request = Request(action, self.path, body, len(content), self.client_address[1], headers)
         self.server.requests.append(request)
         reply = self.server.routes.get(action, self.server.create_reply)(request)
         if "proxy_status" in reply:

@@ -12,6 +12,7 @@ import {
 } from "./errors.js";
 import {
   addIdempotency,
+  createIdempotentAttempt,
   getIdempotentOutcome,
   type IdempotentReceipt,
   type IdempotentSendOptions,
@@ -148,16 +149,10 @@ export class Client extends Closeable {
     const content = addIdempotency(message, idempotencyKey, createdAtMs);
     const [kind, name] = describeDestination(queue);
     const path = formatPath(`${kind}s`, name, "messages");
-    const reply = await retryRequest(
-      (timeoutMs) =>
-        this.transport.sendRequest<{ message_id: string; duplicate: boolean }>(
-          "POST",
-          path,
-          content,
-          timeoutMs,
-        ),
-      { deadline: performance.now() + sendTimeoutMs, signal: this.aborter.signal },
-    ).catch((error: unknown) => {
+    const reply = await retryRequest(createIdempotentAttempt(this.transport, path, content), {
+      deadline: performance.now() + sendTimeoutMs,
+      signal: this.aborter.signal,
+    }).catch((error: unknown) => {
       throw getIdempotentOutcome(toTillerError(error));
     });
     return { messageId: reply.message_id, duplicate: reply.duplicate };

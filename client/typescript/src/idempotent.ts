@@ -3,9 +3,13 @@ import {
   hasCode,
   NotSentError,
   type TillerError,
+  toTillerError,
   UnconfirmedRefusalError,
 } from "./errors.js";
 import { checkText, type SendOptions } from "./messages.js";
+import type { Transport } from "./transport.js";
+
+const RETRY_AGE_HEADER = "tiller-retry-age-ms";
 
 export interface IdempotentSendOptions extends SendOptions {
   /** 1 to 256 bytes of UTF-8. */
@@ -33,6 +37,29 @@ export function addIdempotency(message: string, key: string, createdAtMs = Date.
   checkText("idempotencyKey", key);
   const time = checkRange("createdAtMs", createdAtMs, 1, Number.MAX_SAFE_INTEGER);
   return `{"idempotency_key":${JSON.stringify(key)},"created_at_ms":${time},${message.slice(1)}`;
+}
+
+/**
+ * Returns a function that makes one attempt of a send. It dates the first unanswered attempt, which
+ * a queue that was deleted since may have stored.
+ */
+export function createIdempotentAttempt(transport: Transport, path: string, body: string) {
+  let unansweredStartTime: number | undefined;
+  return async (timeoutMs: number): Promise<{ message_id: string; duplicate: boolean }> => {
+    const startTime = performance.now();
+    const headers: Record<string, string> = {};
+    if (unansweredStartTime !== undefined) {
+      headers[RETRY_AGE_HEADER] = String(Math.ceil(startTime - unansweredStartTime));
+    }
+    try {
+      return await transport.postWithHeaders(path, body, timeoutMs, headers);
+    } catch (error) {
+      if (toTillerError(error).code === "OUTCOME_UNKNOWN") {
+        unansweredStartTime ??= startTime;
+      }
+      throw error;
+    }
+  };
 }
 
 /** Returns the error that is true of all copies of a send, which has no session to fence. */

@@ -147,6 +147,7 @@ export class Transport {
     timeoutMs = ATTEMPT_TIMEOUT_MS,
     index = this.brokerIndex,
     delegate?: RequestDelegate,
+    extraHeaders?: Record<string, string>,
   ): Promise<T> {
     const content = Buffer.from(body);
     if (content.length > MAX_REQUEST_BYTES) {
@@ -163,7 +164,7 @@ export class Transport {
       const response =
         (delegate &&
           (await delegate.sendRequest({ url, generation, clusterId, path, body, timeoutMs }))) ??
-        (await this.sendToBroker(broker, method, path, content, timeoutMs));
+        (await this.sendToBroker(broker, method, path, content, timeoutMs, extraHeaders));
       if (!response.clusterId) {
         throw createProxyError(broker.url, response);
       }
@@ -176,6 +177,16 @@ export class Transport {
       this.failOver(index, generation, error);
       throw error;
     }
+  }
+
+  /** Makes one attempt of a POST with additional `headers`. */
+  postWithHeaders<T>(
+    path: string,
+    body: string,
+    timeoutMs: number,
+    headers: Record<string, string>,
+  ): Promise<T> {
+    return this.sendRequest("POST", path, body, timeoutMs, this.brokerIndex, undefined, headers);
   }
 
   /** Makes one attempt of a POST through `delegate`. */
@@ -286,13 +297,14 @@ export class Transport {
     path: string,
     content: Buffer,
     timeoutMs: number,
+    extraHeaders?: Record<string, string>,
   ): Promise<Response> {
     return new Promise((resolve, reject) => {
       const usesTls = agent instanceof https.Agent;
       const request = (usesTls ? https : http).request(url + path, {
         method,
         agent,
-        headers: this.headers,
+        headers: extraHeaders ? { ...this.headers, ...extraHeaders } : this.headers,
       });
       let connected = false;
       const failRequest = (error: NodeJS.ErrnoException) => {

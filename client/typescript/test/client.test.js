@@ -1,4 +1,4 @@
-import { rejects } from "node:assert/strict";
+import { deepEqual, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { createProblem, startMocks } from "./mock-broker.js";
 
@@ -17,6 +17,17 @@ test("a refusal of an idempotent send is final only if every copy gets it", asyn
     const receipt = client.sendIdempotent("queue", "key", "body", { idempotencyKey: "1" });
     await rejects(receipt, { code, message: new RegExp(refusal) });
   }
+});
+
+test("idempotent retries have the age of the first unanswered attempt", async (context) => {
+  const { client, broker } = await startMocks(context);
+  const codes = ["OVERLOADED", "OUTCOME_UNKNOWN", "OUTCOME_UNKNOWN", "QUEUE_NOT_FOUND"];
+  broker.routes.messages = () => createProblem(codes.shift());
+  const receipt = client.sendIdempotent("queue", "key", "body", { idempotencyKey: "1" });
+  await rejects(receipt, { code: "OUTCOME_UNKNOWN", message: /QUEUE_NOT_FOUND/ });
+  const ages = broker.requests.map((request) => request.headers["tiller-retry-age-ms"]);
+  deepEqual(ages.slice(0, 2), [undefined, undefined]);
+  ok(Number(ages[2]) > 0 && Number(ages[3]) > Number(ages[2]), String(ages));
 });
 
 test("a refusal after a write has lost its ticket is unknown", async (context) => {

@@ -50,6 +50,7 @@ class MockBroker {
     const action = incoming.url.split("?")[0].split("/").at(-1);
     const request = { action, text: incoming.url + content, body: JSON.parse(content || "{}") };
     request.clientPort = incoming.socket.remotePort;
+    request.headers = incoming.headers;
     this.requests.push(request);
     const reply = await (this.routes[action]?.(request) ?? this.createReply(request));
     if (reply.proxyStatus) {

@@ -17,7 +17,12 @@ from ._backup_renewer import BackupRenewer
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
 from ._event_loop import find_running_loop, run_loop_until_shutdown
-from ._idempotent import IdempotentReceipt, add_idempotency, get_idempotent_outcome
+from ._idempotent import (
+    IdempotentReceipt,
+    IdempotentRequest,
+    add_idempotency,
+    get_idempotent_outcome,
+)
 from ._isolation import HandlerIsolation
 from ._limits import check_limits
 from ._messages import (
@@ -155,15 +160,14 @@ class Client(Closeable):
         message = encode_message(queue, key, body, headers, delay, ttl)
         check_limits(queue, key, body, headers, delay, ttl)
         segments = ("topics", queue.name) if isinstance(queue, Topic) else ("queues", queue)
-        attempt = partial(
-            self._resources.transport.send_request,
-            "POST",
+        request = IdempotentRequest(
+            self._resources.transport,
             format_path(*segments, "messages"),
             add_idempotency(message, idempotency_key, created_at),
         )
         deadline = time.monotonic() + self._settings.send_timeout
         try:
-            reply = retry_request(attempt, deadline, self._resources.closed)
+            reply = retry_request(request.make_attempt, deadline, self._resources.closed)
         except TillerError as error:
             raise get_idempotent_outcome(error) from None
         return IdempotentReceipt(reply["message_id"], reply["duplicate"])

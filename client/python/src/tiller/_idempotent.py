@@ -4,7 +4,10 @@ import time
 from dataclasses import dataclass
 
 from ._errors import NotSentError, TillerError, mark_unconfirmed
-from ._messages import encode_json, encode_text, to_milliseconds
+from ._messages import JsonObject, encode_json, encode_text, to_milliseconds
+from ._transport import Transport
+
+RETRY_AGE_HEADER = "Tiller-Retry-Age-Ms"
 
 # Every copy of a request gets these: they follow from its content, its token or a stored message.
 FINAL_REFUSAL_CODES = {
@@ -23,6 +26,30 @@ class IdempotentReceipt:
     """The ID that its deliveries have."""
     duplicate: bool
     """An earlier attempt or call had stored the message. It is still stored only once."""
+
+
+@dataclass(slots=True)
+class IdempotentRequest:
+    """Dates its first unanswered attempt, which a queue that was deleted since may have stored."""
+
+    transport: Transport
+    path: str
+    body: bytes
+    unanswered_start_time: float | None = None
+
+    def make_attempt(self, timeout: float) -> JsonObject:
+        start_time = time.monotonic()
+        headers = {}
+        if self.unanswered_start_time is not None:
+            headers[RETRY_AGE_HEADER] = str(int(1000 * (start_time - self.unanswered_start_time)))
+        try:
+            return self.transport.send_request(
+                "POST", self.path, self.body, timeout, extra_headers=headers
+            )
+        except TillerError as error:
+            if error.code == "OUTCOME_UNKNOWN" and self.unanswered_start_time is None:
+                self.unanswered_start_time = start_time
+            raise
 
 
 def add_idempotency(message: bytes, idempotency_key: str, created_at: float | None) -> bytes:

@@ -7,7 +7,7 @@ import select
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import quote, urlsplit
@@ -208,10 +208,11 @@ class Transport:
         body: bytes,
         timeout: float = ATTEMPT_TIMEOUT_S,
         on_sent: SentListener | None = None,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> JsonObject:
         """Makes one attempt, and returns the reply or raises TillerError."""
         pool = self._select_pool(0)
-        return self._send_with_failover(pool, method, path, body, timeout, on_sent)
+        return self._send_with_failover(pool, method, path, body, timeout, on_sent, extra_headers)
 
     def send_batch(
         self,
@@ -280,12 +281,15 @@ class Transport:
         body: bytes,
         timeout: float,
         on_sent: SentListener | None = None,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> JsonObject:
         if len(body) > MAX_REQUEST_BYTES:
             detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
             raise NotSentError("TOO_LARGE", detail)
         try:
-            response = self._fetch_response(pool, method, path, body, timeout, on_sent)
+            response = self._fetch_response(
+                pool, method, path, body, timeout, on_sent, extra_headers
+            )
             return _parse_reply(pool.url, response.status, response.content)
         except TillerError as error:
             self._fail_over(pool, error)
@@ -323,12 +327,15 @@ class Transport:
         body: bytes,
         timeout: float,
         on_sent: SentListener | None = None,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> Response:
         """Returns the response of a broker of this cluster, or raises TillerError."""
         connection = pool.acquire_connection(timeout)
         # Another greenlet can fork while this one acquires the connection.
         self._check_process()
         headers = pool.host_header | self._headers
+        if extra_headers:
+            headers.update(extra_headers)
         try:
             with disconnect_at_fork(connection.sock), connection.sock.makefile("rb") as stream:
                 connection.send(encode_request(method, pool.path_prefix + path, headers, body))

@@ -175,7 +175,18 @@ public final class ClientGroup implements AutoCloseable {
    */
   public static CompletableFuture<List<IdempotentReceipt>> sendIdempotent(
       TillerClient client, List<IdempotentMessage> messages) {
-    return ((DefaultClient) client).getIdempotentSender().sendMessages(messages);
+    return sendIdempotent(client, messages, null);
+  }
+
+  /**
+   * Also fails with {@code QUEUE_NOT_FOUND} if a deleted destination of the same name may have
+   * stored an earlier attempt.
+   *
+   * @param retryAgeMs the time since the caller started its first unanswered attempt, or null
+   */
+  public static CompletableFuture<List<IdempotentReceipt>> sendIdempotent(
+      TillerClient client, List<IdempotentMessage> messages, @Nullable Long retryAgeMs) {
+    return ((DefaultClient) client).getIdempotentSender().sendMessages(messages, retryAgeMs);
   }
 
   private static DefaultLowLevelClient getOperations(TillerClient client) {

@@ -39,11 +39,15 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what the caller gets for the receipts
  */
 final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequest.Callback {
+  /** Covers the transit of a caller's retry, and the difference between two brokers' clocks. */
+  private static final long RETRY_AGE_MARGIN_MS = 15_000;
+
   private final ClientContext context;
   private final IdempotentBatcher batcher;
   private final DestinationAdmission admission;
   private final ClientCall<T> operation;
   private final String queue;
+  private final @Nullable Long retryAgeMs;
   private final Function<List<IdempotentReceipt>, T> converter;
   private List<MessageView> messages;
   private List<IdempotentResult> results = List.of();
@@ -61,6 +65,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
       ClientCall<T> operation,
       String queue,
       List<MessageView> messages,
+      @Nullable Long retryAgeMs,
       Function<List<IdempotentReceipt>, T> converter) {
     this.context = context;
     this.batcher = batcher;
@@ -68,6 +73,7 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
     this.operation = operation;
     this.queue = queue;
     this.messages = messages;
+    this.retryAgeMs = retryAgeMs;
     this.converter = converter;
   }
 
@@ -86,6 +92,14 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
     Failure lateSend = checkSqsDate(lookup.getDescriptor());
     if (lateSend != null) {
       operation.fail(Errors.toException(lateSend));
+      return;
+    }
+    if (mayFollowDeletion(lookup.getDescriptor())) {
+      operation.fail(
+          new TillerException(
+              ErrorCode.QUEUE_NOT_FOUND,
+              "the destination was deleted and created again, and the deleted one may have stored"
+                  + " an earlier attempt of this send"));
       return;
     }
     List<MessageView> routed = new ArrayList<>(messages.size());
@@ -130,6 +144,17 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
             descriptor.getMinSendDateMs(),
             context.getLoop().getWallClockMs(),
             queue);
+  }
+
+  /** Returns whether the name may have been deleted since a caller's unanswered attempt. */
+  private boolean mayFollowDeletion(QueueDescriptor descriptor) {
+    if (retryAgeMs == null || descriptor.getMinSendDateMs() == 0) {
+      return false;
+    }
+    long nowMs = context.getLoop().getWallClockMs();
+    long ageMs = retryAgeMs + context.getMonotonicMs() - startTimeMs + RETRY_AGE_MARGIN_MS;
+    return RequestDate.checkNotBefore(nowMs - ageMs, descriptor.getMinSendDateMs(), nowMs, queue)
+        != null;
   }
 
   private long getRouteKey() {

@@ -62,13 +62,15 @@ public final class IdempotentSender {
           return startCall(
               StagedMessage.getCatalogName(intercepted),
               List.of(staged),
+              null,
               receipts -> receipts.get(0),
               allocation::releaseBytes);
         });
   }
 
   /** See {@link dev.tiller.client.proxy.ClientGroup#sendIdempotent}. */
-  public CompletableFuture<List<IdempotentReceipt>> sendMessages(List<IdempotentMessage> messages) {
+  public CompletableFuture<List<IdempotentReceipt>> sendMessages(
+      List<IdempotentMessage> messages, @Nullable Long retryAgeMs) {
     return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(
@@ -84,7 +86,11 @@ public final class IdempotentSender {
             staged.add(stageMessage(message));
           }
           return startCall(
-              StagedMessage.getCatalogName(first.message()), staged, Function.identity(), () -> {});
+              StagedMessage.getCatalogName(first.message()),
+              staged,
+              retryAgeMs,
+              Function.identity(),
+              () -> {});
         });
   }
 
@@ -128,6 +134,7 @@ public final class IdempotentSender {
   private <T> CompletableFuture<T> startCall(
       String queue,
       List<MessageView> messages,
+      @Nullable Long retryAgeMs,
       Function<List<IdempotentReceipt>, T> converter,
       Runnable onEnded) {
     return ClientCall.start(
@@ -137,7 +144,14 @@ public final class IdempotentSender {
                 FeatureLevel.V4,
                 IdempotentSends.FEATURE,
                 new IdempotentCall<>(
-                        context, batcher, admission, operation, queue, messages, converter)
+                        context,
+                        batcher,
+                        admission,
+                        operation,
+                        queue,
+                        messages,
+                        retryAgeMs,
+                        converter)
                     ::startSend),
         onEnded);
   }

@@ -297,10 +297,6 @@ final class QueueCatalog {
         request.getDefaults().toBuilder().mergeFrom(request.getChanges()).build();
     QueueRecord.Builder configured = applyChanges(principal, defaults, changes).toBuilder();
     RequestDates.checkCreation(metadata, request.getName(), request.getRequestDateMs(), nowMs);
-    if (metadata.hasFeatureLevel(FeatureLevel.V5)) {
-      configured.setMinSendDateMs(
-          RequestDates.computeMinSendDateMs(metadata, request.getName(), nowMs));
-    }
     QueueRecord queue = addRecord(configured, request, ticket);
     addToIndexes(queue);
     return queue;
@@ -322,6 +318,10 @@ final class QueueCatalog {
     guard.recordCreationOrDeletion(request.getName());
 
     configured.getQueueBuilder().setQueueId(RouteKeys.toQueueId(queueNumber));
+    if (metadata.hasFeatureLevel(FeatureLevel.V5)) {
+      configured.setMinSendDateMs(
+          RequestDates.computeMinSendDateMs(metadata, request.getName(), loop.getWallClockMs()));
+    }
     QueueRecord queue = configured.build();
     store.putQueue(queue);
     store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));

@@ -152,6 +152,7 @@ final class TopicCatalog {
     guard.checkQueueDeletion(name, ticket);
     guard.recordCreationOrDeletion(name);
     topic.getQueueBuilder().getTopicBuilder().clearSubscriptions();
+    topic.setChangedAtMs(loop.getWallClockMs());
     store.deleteRecord(MetadataRecord.newBuilder().setQueue(topic));
   }
 

@@ -2,7 +2,9 @@ package dev.tiller.gateway.api;
 
 import static io.vertx.core.http.HttpMethod.POST;
 
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.spi.IdempotentMessage;
 import dev.tiller.gateway.http.ApiRequest;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes of sends that need no producer. */
 public final class IdempotentSendApi {
+  /** Unlike a field, a header is ignored by earlier releases. */
+  private static final String RETRY_AGE_HEADER = "Tiller-Retry-Age-Ms";
+
   private IdempotentSendApi() {}
 
   public static void addRoutes(ApiRouter api) {
@@ -33,12 +38,22 @@ public final class IdempotentSendApi {
   private static CompletableFuture<?> sendMessage(ApiRequest request, String name, boolean isTopic)
       throws IOException {
     IdempotentMessage message = request.parseBody(input -> parseMessage(input, name, isTopic));
-    return ClientGroup.sendIdempotent(request.getClient(), List.of(message))
+    return ClientGroup.sendIdempotent(
+            request.getClient(), List.of(message), findRetryAgeMs(request))
         .thenApply(
             receipts ->
                 JsonOutput.createObject()
                     .put("message_id", receipts.get(0).messageId())
                     .put("duplicate", receipts.get(0).duplicate()));
+  }
+
+  private static @Nullable Long findRetryAgeMs(ApiRequest request) {
+    String value = request.findHeader(RETRY_AGE_HEADER);
+    if (value != null && !value.matches("[0-9]{1,12}")) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST, RETRY_AGE_HEADER + " must be an integer of 1 to 12 digits");
+    }
+    return value == null ? null : Long.valueOf(value);
   }
 
   private static IdempotentMessage parseMessage(JsonInput input, String name, boolean isTopic)

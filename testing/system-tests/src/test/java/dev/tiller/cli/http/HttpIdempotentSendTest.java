@@ -9,9 +9,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class HttpIdempotentSendTest extends HttpFixture {
   private static final String MESSAGE = "{'key':'k','body':'order','idempotency_key':'order-1'}";
+  private static final String RETRY_AGE_HEADER = "Tiller-Retry-Age-Ms";
 
   @Test
   void concurrentRepeatsThroughAllBrokersStoreOneMessage() {
@@ -75,6 +80,45 @@ class HttpIdempotentSendTest extends HttpFixture {
 
     assertThat(postMessage(MESSAGE).expectSuccess().get("duplicate").asBoolean()).isFalse();
     assertThat(readQueueField("stored_total")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryDoesNotFollowADestinationThatWasCreatedAgain(boolean isTopic) {
+    String path = isTopic ? queuePath.replace("/queues/", "/topics/") : queuePath;
+    http.sendGuarded("PUT", path, "").expectSuccess();
+    HttpCaller retrier = http.withHeader(RETRY_AGE_HEADER, "3600000");
+    retrier.post(path + "/messages", MESSAGE).expectSuccess();
+    http.sendGuarded("DELETE", path, "").expectSuccess();
+    http.sendGuarded("PUT", path, "").expectSuccess();
+
+    retrier.post(path + "/messages", MESSAGE).expectProblem(404, "QUEUE_NOT_FOUND");
+
+    http.withHeader(RETRY_AGE_HEADER, "-1")
+        .post(path + "/messages", MESSAGE)
+        .expectProblem(400, "INVALID_REQUEST");
+    JsonNode receipt = http.post(path + "/messages", MESSAGE).expectSuccess();
+    assertThat(receipt.get("duplicate").asBoolean()).isFalse();
+    // An attempt that began after the deletion may be retried.
+    HttpCaller laterRetrier = http.withHeader(RETRY_AGE_HEADER, "0");
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> laterRetrier.post(path + "/messages", MESSAGE).status() == 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy of a first attempt equals a new send to the new queue",
+      withExceptions = AssertionFailedError.class)
+  void lateCopyOfAFirstAttemptIsNotStoredInAQueueThatWasCreatedAgain() {
+    String message = MESSAGE.replace("}", ",'created_at_ms':" + System.currentTimeMillis() + "}");
+    postMessage(message).expectSuccess();
+    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "").expectSuccess();
+
+    postMessage(message);
+
+    assertThat(readQueueField("stored_total")).isEqualTo(0);
   }
 
   private Reply postMessage(String body) {
