@@ -24,6 +24,10 @@ public final class EffectChecker {
     ItemSketch remainder = ItemSketch.fromBytes(summary.sketch.toBytes());
     EffectChecker checker = new EffectChecker(remainder.extractItems());
     if (!remainder.isEmpty()) {
+      if (summary.uncertainCount > 0) {
+        // The undecoded items may be the other halves of the decoded ones' operations.
+        checker.residue.clear();
+      }
       checker.reportUndecodedItems(summary);
     }
     checker.applyObservedOperations(new ArrayList<>(summary.uncertainOperations));
@@ -44,12 +48,23 @@ public final class EffectChecker {
     for (Map.Entry<Item, Long> entry : residue.entrySet()) {
       unreadCount -= entry.getKey().representsState() ? 0 : entry.getValue();
     }
-    lost = Math.max(0, unreadCount);
-    duplicated = Math.max(0, -unreadCount);
+    long minUnreadCount = unreadCount;
+    long maxUnreadCount = unreadCount;
+    for (Operation operation : summary.uncertainOperations) {
+      long addedCount = countMessages(operation.writes()) - countMessages(operation.reads());
+      minUnreadCount += Math.min(0, addedCount);
+      maxUnreadCount += Math.max(0, addedCount);
+    }
+    lost = Math.max(0, minUnreadCount);
+    duplicated = Math.max(0, -maxUnreadCount);
     violations.add(
         "too many messages or states differ to list them all, so the counts are lower bounds; "
             + summary.uncertainCount
             + " operations had an unknown outcome");
+  }
+
+  private static long countMessages(List<Item> items) {
+    return items.stream().filter(item -> !item.representsState()).count();
   }
 
   /** An uncertain operation of which any part was observed must have taken effect as a whole. */

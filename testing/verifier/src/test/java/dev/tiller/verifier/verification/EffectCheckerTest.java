@@ -78,6 +78,25 @@ class EffectCheckerTest {
   }
 
   @Test
+  void outputsOfUncertainCommitsThatTheSketchCannotListAreNoDuplicates() throws IOException {
+    sendMessages(100);
+    for (int id = 0; id < 100; id++) {
+      List<Item> outputs =
+          IntStream.range(200 * (id + 1), 200 * (id + 2))
+              .mapToObj(EffectCheckerTest::createMessage)
+              .toList();
+      selectPart().recordUncertainOperation(new Operation(List.of(createMessage(id)), outputs));
+      outputs.forEach(
+          output -> selectPart().recordOperation(new Operation(List.of(output), List.of())));
+    }
+
+    Verdict verdict = verifyRun();
+
+    assertThat(List.of(verdict.lost(), verdict.duplicated())).containsOnly(0L);
+    assertThat(verdict.violations()).singleElement().asString().contains("too many");
+  }
+
+  @Test
   void detectsReorderingAcrossMessagesOfOtherSources() throws IOException {
     sendMessages(ORDER_PERIOD + 1);
     commitMessage(ORDER_PERIOD);
