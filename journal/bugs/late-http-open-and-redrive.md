@@ -23,6 +23,8 @@ A first cursor takes one logged request per shard, and fails while one of them i
 The clients and the console already send tickets and cursors. A redrive that only skips keys now always answers 200 with an `error`, as it did with a cursor.
 
 **Remaining.** A shard keeps a redrive's cutoff for 10 minutes, so a later copy gets new ones beyond the queue's first shard. So it does in the shards that the first cursor had no time to reach, and below feature level 5. A copy of a retry of all parked keys gives those that were parked since their attempts again.
-A copy of a name's first open creates it again after its deletion. None loses or repeats a message.
+A copy of a name's first open [can create it again](late-first-open.md) after its deletion. None loses or repeats a message.
+`HttpLateRequestTest.copyOfARetryOfAllParkedKeysLeavesALaterOneParked` is expected to fail. A guard for that request would have to name up to 1,000 keys, since each shard numbers its failures by itself,
+and a hash of them would never match while keys are being parked.
 
 **Tests.** In `HttpLateRequestTest`, `copyOfAnOpenDoesNotFenceALaterOne` and `copyOfARedriveMovesNoLaterMessage`, which were expected to fail before. `RedriveScenarioTest.firstCursorMovesNoLaterMessageOfAnyShard` and `firstCursorWaitsUntilTheShardKnowsANewTarget`.

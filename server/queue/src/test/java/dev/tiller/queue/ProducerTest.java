@@ -23,6 +23,7 @@ import dev.tiller.testsupport.RecordingCall;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProducerTest {
   private static final OutgoingMessage FIRST = createMessage(DISPATCH, "k", "1");
@@ -164,6 +165,27 @@ class ProducerTest {
     assertThat(
             smallCluster.callAdmin(RouteKeys.ofProducerName("a"), request).getFailure().getCode())
         .isEqualTo(FailureCode.CONFLICT);
+  }
+
+  @Test
+  void copyOfAFirstOpenDoesNotCreateADeletedNameAgain() {
+    OpenSession.Builder unguarded = OpenSession.newBuilder().setRequiresCurrentEpoch(true);
+    deleteProducer(cluster, "relay", openRelay(unguarded).getOpened().getEpoch());
+
+    assertThat(getFailureCode(openRelay(unguarded).openCall)).isEqualTo(FailureCode.CONFLICT);
+    assertThat(openRelay(OpenSession.newBuilder()).getOpened().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the leader that has deleted a name remembers it",
+      withExceptions = AssertionError.class)
+  void copyOfAFirstOpenDoesNotCreateADeletedNameAgainAfterAFailover() {
+    OpenSession.Builder unguarded = OpenSession.newBuilder().setRequiresCurrentEpoch(true);
+    deleteProducer(cluster, "relay", openRelay(unguarded).getOpened().getEpoch());
+    cluster.findShard(RouteKeys.ofProducerName("relay")).failOver();
+
+    assertThat(openRelay(unguarded).openCall.getFinalResponse().hasFailure()).isTrue();
   }
 
   @Test

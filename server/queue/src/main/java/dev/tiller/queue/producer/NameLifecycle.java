@@ -11,6 +11,7 @@ import dev.tiller.queue.rows.SessionRowOrBuilder;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ProducerNameMetrics;
 import dev.tiller.queue.runtime.ShardMetadata;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ final class NameLifecycle {
   private static final int MAX_EPOCH_END_COUNT = 8;
 
   private static final int MAX_EARLIER_OPEN_ID_COUNT = 4;
+
+  private static final int MAX_DELETED_NAME_COUNT = 1024;
+
+  /** Of the names that this leader has deleted last, oldest first. */
+  private final LongLinkedOpenHashSet deletedRouteKeys = new LongLinkedOpenHashSet(0);
 
   private final ShardRow.Builder shardRow;
   private final int maxNameCount;
@@ -55,6 +61,13 @@ final class NameLifecycle {
           FailureCode.SESSION_EXPIRED,
           "producer \"%s\" has no record of previous_epoch %d: %s"
               .formatted(name, previousEpoch, describeLostEpoch(previousEpoch, row)));
+    }
+    if (row == null
+        && open.getRequiresCurrentEpoch()
+        && deletedRouteKeys.contains(open.getSession().getRouteKey())) {
+      return Failures.create(
+          FailureCode.CONFLICT,
+          "producer \"%s\" was deleted, and this may be a copy of its first open".formatted(name));
     }
     if (row == null) {
       return shardRow.getNamedProducerCount() < maxNameCount
@@ -187,7 +200,11 @@ final class NameLifecycle {
     return newRow.addEpochEnds(end);
   }
 
-  void recordDeletion(SessionRow row) {
+  void recordDeletion(long routeKey, SessionRow row) {
+    deletedRouteKeys.addAndMoveToLast(routeKey);
+    if (deletedRouteKeys.size() > MAX_DELETED_NAME_COUNT) {
+      deletedRouteKeys.removeFirstLong();
+    }
     shardRow.setMaxDeletedEpoch(Math.max(shardRow.getMaxDeletedEpoch(), getHighestEpoch(row)));
     addNames(-1);
   }

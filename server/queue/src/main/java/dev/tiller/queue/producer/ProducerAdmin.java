@@ -118,7 +118,7 @@ public final class ProducerAdmin implements ShardComponent {
             return;
           }
           sessions.deleteRow(session);
-          names.recordDeletion(row);
+          names.recordDeletion(call.getRouteKey(), row);
           tickets.recordWrite(call.getRouteKey());
           call.logChange("delete_producer", request);
           call.respondAfterCommit();

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The guards of the administrative requests that can arrive late or repeated. */
 class HttpLateRequestTest extends HttpFixture {
@@ -105,7 +106,8 @@ class HttpLateRequestTest extends HttpFixture {
     String deletion = http.fetchRetryUrl("DELETE", producerPath, "");
     assertThat(deletion).startsWith(producerPath + "?epoch=" + epoch + "&ticket=");
     http.sendRequest("DELETE", deletion, "").await().expectSuccess();
-    epoch = http.post(producerPath + "/open", "").expectSuccess().get("epoch").asLong();
+    epoch =
+        http.sendGuarded("POST", producerPath + "/open", "").expectSuccess().get("epoch").asLong();
 
     http.post(producerPath + "/reset", "{'next_sequence':501}")
         .expectProblem(428, "GUARD_REQUIRED");
@@ -155,6 +157,20 @@ class HttpLateRequestTest extends HttpFixture {
     http.post(producerPath + "/open", "").expectProblem(428, "GUARD_REQUIRED");
 
     sendMessage("'body':''");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The request needs no guard, and lists the parked keys when it arrives",
+      withExceptions = AssertionError.class)
+  void copyOfARetryOfAllParkedKeysLeavesALaterOneParked() {
+    http.post(queuePath + "/retry", "").expectSuccess();
+    sendMessage("'key':'later','body':''");
+    postLease(receiveMessage(), "nack", "{'action':'park'}").expectSuccess();
+
+    http.post(queuePath + "/retry", "");
+
+    assertThat(readQueueField("parked_keys")).isEqualTo(1);
   }
 
   @Test
