@@ -1,5 +1,7 @@
 package dev.tiller.sqs;
 
+import dev.tiller.protocol.SqsHeaders;
+
 /** Converts between the names of queues and their URLs and ARNs. A cluster is one account. */
 final class QueueNames {
   private static final String ACCOUNT_ID = "000000000000";
@@ -8,7 +10,7 @@ final class QueueNames {
   private QueueNames() {}
 
   static boolean isFifo(String queue) {
-    return queue.endsWith(".fifo");
+    return SqsHeaders.isFifoQueue(queue);
   }
 
   static String formatUrl(String origin, String queue) {

@@ -184,7 +184,11 @@ final class ReceiveAction {
     values.put("AWSTraceHeader", headers.get(SendEntry.TRACE_HEADER));
     if (QueueNames.isFifo(queue)) {
       values.put("MessageDeduplicationId", headers.get(SendEntry.DEDUPLICATION_HEADER));
-      values.put("SequenceNumber", MessageText.getSequenceNumber(delivery.messageId()));
+      values.put(
+          "SequenceNumber",
+          SqsHeaders.parseSequenceNumber(
+              MessageText.getSequenceNumber(delivery.messageId()),
+              headers.get(SqsHeaders.SEQUENCE_NUMBER)));
     }
     String source = headers.get(SOURCE_HEADER);
     if (source != null) {

@@ -103,9 +103,6 @@ class CompatibilityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The number derives from the message ID, which a move keeps",
-      withExceptions = AssertionError.class)
   void sequenceNumberRisesWithinAGroupAfterAMove() {
     TestQueue deadLetters = TestQueue.createFifo(sqs);
     TestQueue queue =
@@ -117,7 +114,14 @@ class CompatibilityTest {
     queue.deleteMessage(second.receiptHandle());
     sqs.startMessageMoveTask(start -> start.sourceArn(deadLetters.getArn()));
 
-    assertThat(getSequenceNumber(queue.awaitMessage())).isGreaterThan(getSequenceNumber(second));
+    Message moved = queue.awaitMessage();
+    queue.deleteMessage(moved.receiptHandle());
+    queue.sendMessage("third", "group", "3");
+
+    assertThat(moved.body()).isEqualTo("moved");
+    assertThat(moved.messageAttributes()).isEmpty();
+    assertThat(getSequenceNumber(moved))
+        .isStrictlyBetween(getSequenceNumber(second), getSequenceNumber(queue.awaitMessage()));
   }
 
   private int countCopiesAfterRetry(String... headers) {

@@ -21,7 +21,12 @@ public final class DeadLetterMessages {
 
   /** For SQS, a redriven message counts as sent at that time. */
   private static final Set<String> REDRIVE_REMOVED_NAMES =
-      Set.of(SOURCE_HEADER, ATTEMPTS_HEADER, ERROR_HEADER, SqsHeaders.SENT_TIMESTAMP);
+      Set.of(
+          SOURCE_HEADER,
+          ATTEMPTS_HEADER,
+          ERROR_HEADER,
+          SqsHeaders.SENT_TIMESTAMP,
+          SqsHeaders.SEQUENCE_NUMBER);
 
   /** Bounds a message that changes of settings send through ever more queues. */
   private static final int MAX_EARLIER_SOURCES = 16;
@@ -73,6 +78,10 @@ public final class DeadLetterMessages {
     OutgoingMessage.Builder copy = redirectForRedrive(message, attributes, queueId, catalog);
     if (ttlMs != 0) {
       copy.getOptionsBuilder().setTtlMs(ttlMs);
+    }
+    QueueDescriptor target = catalog.findQueue(queueId);
+    if (target != null && SqsHeaders.isFifoQueue(target.getName())) {
+      copy.getOriginBuilder().setNeedsSequenceNumber(true);
     }
     return copy.build();
   }

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.protocol.DecodedSize;
+import dev.tiller.protocol.SqsHeaders;
+import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.MessageOrigin;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.RequestHistory;
@@ -18,6 +21,7 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -355,9 +359,13 @@ public final class KeyEditor {
     }
     int shardId = message.originShardId();
     long number = message.number();
+    MessageContent content = message.content();
     if (extras.getMessage().hasOrigin()) {
       MessageOrigin origin = extras.getMessage().getOrigin();
       attributes.setArrivalNumber(number);
+      if (origin.getNeedsSequenceNumber()) {
+        content = addSequenceNumber(content, origin.getNumber(), number);
+      }
       shardId = origin.getShardId();
       number = origin.getNumber();
       if (!origin.getSourceQueue().isEmpty()) {
@@ -367,8 +375,18 @@ public final class KeyEditor {
         counts.setHasDeadLetters(true);
       }
     }
-    return new StoredMessage(
-        shardId, number, message.storedAtMs(), attributes.build(), message.content());
+    return new StoredMessage(shardId, number, message.storedAtMs(), attributes.build(), content);
+  }
+
+  private static MessageContent addSequenceNumber(
+      MessageContent content, long messageNumber, long sequenceNumber) {
+    List<Header> headers = new ArrayList<>(content.copyHeaders());
+    headers.add(
+        Header.newBuilder()
+            .setName(SqsHeaders.SEQUENCE_NUMBER)
+            .setValue(SqsHeaders.formatSequenceNumber(messageNumber, sequenceNumber))
+            .build());
+    return MessageContent.encode(headers, content.getBody().copyToByteString());
   }
 
   private void deleteBodyRow(long routeKey, long bodyNumber) {
