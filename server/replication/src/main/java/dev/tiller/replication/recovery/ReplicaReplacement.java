@@ -10,13 +10,14 @@ import dev.tiller.replication.store.HostStorage;
 import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.OfflineSweep;
 import dev.tiller.replication.store.Records;
+import dev.tiller.replication.store.RepairableStore;
 import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.BulkBatch;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
-import dev.tiller.storage.checkpoint.CheckpointStore;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -32,8 +33,10 @@ public final class ReplicaReplacement implements AutoCloseable {
   /** The size of the files of a compaction. */
   private static final long MAX_BATCH_BYTES = 64 << 20;
 
+  private static final long MAX_MEMORY_BATCH_BYTES = 1 << 20;
+
   private final Recovery.Result recovered;
-  private final CheckpointStore store;
+  private final RepairableStore store;
   private final CheckpointBatch completion = new CheckpointBatch();
 
   /** Gives the rows of one replica in key order, and then null. */
@@ -117,7 +120,7 @@ public final class ReplicaReplacement implements AutoCloseable {
     marker.put(markerKey, Records.toRouteRange(range).toByteString());
     store.write(marker);
     for (Row row = rows.readRow(); row != null; ) {
-      row = writeBatch(row, rows);
+      row = store.isDamaged() ? writeMemoryBatch(row, rows) : writeBatch(row, rows);
     }
     completion.delete(markerKey);
     completion.put(
@@ -141,9 +144,6 @@ public final class ReplicaReplacement implements AutoCloseable {
 
   /** Writes rows of {@code firstRow}'s table, and returns the next unwritten row or null. */
   private @Nullable Row writeBatch(Row firstRow, RowSource rows) throws IOException {
-    if (store.isDamaged()) {
-      throw new IOException("the broker's store is damaged");
-    }
     try (BulkBatch batch = store.createBulkBatch()) {
       Row row = firstRow;
       long batchBytes = 0;
@@ -158,7 +158,22 @@ public final class ReplicaReplacement implements AutoCloseable {
       batch.finish();
       batch.write();
       return row;
+    } catch (CorruptionException damage) {
+      throw new IOException(
+          "found damage in the broker's store; repeat the command, which then avoids it", damage);
     }
+  }
+
+  /** Unlike a bulk batch, it reads no table file. The started broker repairs the damaged store. */
+  private @Nullable Row writeMemoryBatch(Row firstRow, RowSource rows) throws IOException {
+    CheckpointBatch batch = new CheckpointBatch();
+    Row row = firstRow;
+    while (row != null && batch.getSizeBytes() < MAX_MEMORY_BATCH_BYTES) {
+      batch.put(RowKeys.encodeKey(row.key()), row.value());
+      row = rows.readRow();
+    }
+    store.writeWithoutCopy(batch);
+    return row;
   }
 
   private static ByteString createRecordKey(String name) {

@@ -3,6 +3,7 @@ package dev.tiller.replication.store;
 import dev.tiller.replication.list.ChunkSummary;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.SegmentReferences;
 import java.util.HashSet;
 import java.util.List;
@@ -20,15 +21,19 @@ public final class OfflineSweep {
   public static long estimateFreedBytes(OpenStorage.Parts storage, List<KeyRange> ranges) {
     Set<Long> keptPositions = new HashSet<>();
     LongAdder deletedValueBytes = new LongAdder();
-    readSummaries(
-        storage.store(),
-        summary -> {
-          if (ranges.stream().anyMatch(range -> RowKeys.isInRange(summary.chunkKey(), range))) {
-            summary.bytesBySegment().forEach((position, bytes) -> deletedValueBytes.add(bytes));
-          } else {
-            keptPositions.addAll(summary.bytesBySegment().keySet());
-          }
-        });
+    boolean isIntact =
+        tryReadSummaries(
+            storage.store(),
+            summary -> {
+              if (ranges.stream().anyMatch(range -> RowKeys.isInRange(summary.chunkKey(), range))) {
+                summary.bytesBySegment().forEach((position, bytes) -> deletedValueBytes.add(bytes));
+              } else {
+                keptPositions.addAll(summary.bytesBySegment().keySet());
+              }
+            });
+    if (!isIntact) {
+      return 0;
+    }
     // The estimate of a range may include its values in the WAL.
     long rowBytes =
         ranges.stream()
@@ -44,20 +49,28 @@ public final class OfflineSweep {
   /** Returns their space to the volume. The deletion of every chunk must be durable. */
   public static void freeSegments(OpenStorage.Parts storage) {
     SegmentReferences.Sweep marks = storage.wal().getReferences().startSweep();
-    readSummaries(storage.store(), summary -> summary.bytesBySegment().forEach(marks::markSegment));
-    if (!storage.store().isDamaged()) {
+    if (tryReadSummaries(
+        storage.store(), summary -> summary.bytesBySegment().forEach(marks::markSegment))) {
       storage.wal().setSpaceScarce(true);
       marks.dropUnmarkedSegments();
       storage.wal().updateSegments();
     }
   }
 
-  private static void readSummaries(RepairableStore store, Consumer<ChunkSummary> reader) {
-    List<ChunkSummary> page = store.queryLists(lists -> lists.readSummaries(null, PAGE_BYTES));
-    while (!page.isEmpty()) {
-      page.forEach(reader);
-      ChunkSummary last = page.get(page.size() - 1);
-      page = store.queryLists(lists -> lists.readSummaries(last, PAGE_BYTES));
+  /**
+   * Returns false for a damaged store, which frees nothing until a running broker has copied it.
+   */
+  private static boolean tryReadSummaries(RepairableStore store, Consumer<ChunkSummary> reader) {
+    try {
+      List<ChunkSummary> page = store.queryLists(lists -> lists.readSummaries(null, PAGE_BYTES));
+      while (!page.isEmpty()) {
+        page.forEach(reader);
+        ChunkSummary last = page.get(page.size() - 1);
+        page = store.queryLists(lists -> lists.readSummaries(last, PAGE_BYTES));
+      }
+    } catch (CorruptionException damage) {
+      return false;
     }
+    return !store.isDamaged();
   }
 }

@@ -140,6 +140,14 @@ public final class RepairableStore implements CheckpointStore {
     return current.createBulkBatch();
   }
 
+  /**
+   * Writes rows that the copy does not get, so {@link #installCopy} must not follow. The next
+   * process starts another copy.
+   */
+  public void writeWithoutCopy(CheckpointBatch batch) {
+    current.write(batch);
+  }
+
   @Override
   public void flush() {
     current.flush();
