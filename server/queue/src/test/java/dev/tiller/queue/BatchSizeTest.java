@@ -82,6 +82,28 @@ class BatchSizeTest {
   }
 
   @Test
+  void commitsWriteNothingWhileTheBrokersBatchMemoryIsFull() {
+    cluster.sendToKeys(DISPATCH, "k", REQUEST_COUNT, 0);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, REQUEST_COUNT);
+    source.store.setMaxBatchBytes(Long.MAX_VALUE);
+    source.store.setBatchMemoryFull(true);
+    List<RecordingCall> commits =
+        worker.takeGrants().stream()
+            .map(grant -> worker.commit(grant, createMessage(AUDIT, "a", BODY)))
+            .toList();
+    cluster.loop.advanceMs(100);
+
+    source.store.setMaxBatchBytes(MAX_BATCH_BYTES);
+    source.store.setBatchMemoryFull(false);
+    cluster.loop.advanceMs(1000);
+
+    assertThat(commits)
+        .hasSize(REQUEST_COUNT)
+        .allMatch(call -> call.getFinalResponse().hasCommit());
+    assertBatchesWereBounded(source);
+  }
+
+  @Test
   void commitsBehindOneTransfer() {
     for (int index = 0; index < REQUEST_COUNT; index++) {
       cluster.sendMessages(DISPATCH, "k" + index, "1", "2");

@@ -3,11 +3,25 @@ package dev.tiller.replication;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.BackgroundRate;
 import dev.tiller.storage.wal.WriteAheadLog;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The stages in which a broker resists writes that outpace its disk. Thread-safe. */
 final class BackPressure {
   /** Flow control admits about 4 MiB/s at this pressure, and so takes minutes to reach 1. */
   private static final double OVERDUE_PRESSURE = 2.0 / 3;
+
+  /** A shard with less uncommitted proceeds, so that one without a majority stops no other. */
+  private static final int SHARD_ALLOWANCE_BYTES = 128 << 10;
+
+  /** One leader's part of the broker's uncommitted batches. Owned by its shard's loop. */
+  final class BatchAccount {
+    private long sizeBytes;
+
+    void setBytes(long newSizeBytes) {
+      batchBytes.addAndGet(newSizeBytes - sizeBytes);
+      sizeBytes = newSizeBytes;
+    }
+  }
 
   final BackgroundRate backgroundRate;
 
@@ -15,9 +29,14 @@ final class BackPressure {
   private final BufferMemory memory;
   private final WriteAheadLog wal;
   private final WalWindow walWindow;
+  private final int shardAllowanceBytes;
+
+  /** The sealed and uncommitted batches of all shards that this broker leads. */
+  private final AtomicLong batchBytes = new AtomicLong();
 
   BackPressure(ReplicationSettings settings, BufferMemory memory, WriteAheadLog wal) {
     limits = settings.checkpoints();
+    shardAllowanceBytes = Math.min(SHARD_ALLOWANCE_BYTES, settings.maxBatchBytes());
     this.memory = memory;
     this.wal = wal;
     backgroundRate = new BackgroundRate(settings.tickMs());
@@ -76,6 +95,12 @@ final class BackPressure {
     long unflushedBytes = wal.getAppendPosition() - wal.getDurablePosition();
     long excessBytes = memory.getTotalBytes() - limits.maxBufferBytes();
     return Math.max(unflushedBytes, excessBytes) > limits.maxBufferBytes() / 2;
+  }
+
+  /** Returns whether the requests of a shard with {@code uncommittedBytes} should wait. */
+  boolean isBatchMemoryFull(long uncommittedBytes) {
+    return uncommittedBytes >= shardAllowanceBytes
+        && batchBytes.get() > limits.maxBufferBytes() / 2;
   }
 
   private double getCheckpointPressure() {

@@ -6,7 +6,6 @@ import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Incident;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.RaftNode;
-import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.replication.rows.PageScan;
 import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.shard.DiskReserve;
@@ -28,7 +27,6 @@ import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -93,6 +91,7 @@ final class LeaderRowStore extends AbstractRowStore {
   private final Consumer<CorruptionException> damageHandler;
   private final Runnable sealTask = this::onIterationEnd;
   private final SealDelay sealDelay;
+  private final BackPressure.BatchAccount batchAccount;
   private final WaitProbes waits;
   private final ShardService service;
   private List<Runnable> openActions = new ArrayList<>();
@@ -134,11 +133,13 @@ final class LeaderRowStore extends AbstractRowStore {
     loop = shard.loop.getOwner();
     host = loop.host;
     range = rows.getRange();
+    batchAccount = host.backPressure.new BatchAccount();
     damageHandler = damage -> shard.loop.eventLoop.execute(() -> onDamage.accept(damage));
     sealDelay = new SealDelay(loop.eventLoop, this::scheduleSeal);
     updateDiskLimits();
     waits = loop.waits.openProbes(shard.shardId);
-    waits.addProbe(Wait.Stage.REPLICATION, this::getOldestSealMs, this::findMostAdvancedFollower);
+    waits.addProbe(
+        Wait.Stage.REPLICATION, this::getOldestSealMs, membershipDriver::findMostAdvancedFollower);
     ShardContext context = new ShardContext(shard.shardId, range, this, loop.eventLoop, waits);
     service = host.environment.serviceFactory().apply(context);
   }
@@ -273,6 +274,11 @@ final class LeaderRowStore extends AbstractRowStore {
   @Override
   public boolean isBatchFull() {
     return batches.getExpectedBytes() >= host.settings.maxBatchBytes();
+  }
+
+  @Override
+  public boolean isBatchMemoryFull() {
+    return host.backPressure.isBatchMemoryFull(getUncommittedBytes());
   }
 
   @Override
@@ -439,6 +445,7 @@ final class LeaderRowStore extends AbstractRowStore {
       throw new IllegalStateException("applied entry " + index + ", expected " + batch.index());
     }
     proposedBytes -= batch.sizeBytes();
+    reportBatchBytes();
     service.onBatchCommitted(++committedBatch);
     for (int actionIndex = 0; actionIndex < batch.actions().size(); actionIndex++) {
       batch.actions().get(actionIndex).run();
@@ -499,6 +506,7 @@ final class LeaderRowStore extends AbstractRowStore {
   void stop() {
     isStopped = true;
     isWritable = false;
+    reportBatchBytes();
     service.stop();
     loop.cancelReads(damageHandler);
     releaseBuffers();
@@ -518,6 +526,7 @@ final class LeaderRowStore extends AbstractRowStore {
     isWritable = false;
     sealedBatches.clear();
     sealedBytes = 0;
+    reportBatchBytes();
     node.stepDown();
   }
 
@@ -525,18 +534,15 @@ final class LeaderRowStore extends AbstractRowStore {
     return batches.getOpenBytes() + sealedBytes + proposedBytes;
   }
 
+  private void reportBatchBytes() {
+    batchAccount.setBytes(isStopped ? 0 : sealedBytes + proposedBytes);
+  }
+
   private long getOldestSealMs() {
     if (!proposedBatches.isEmpty()) {
       return proposedBatches.getFirst().sealedMs();
     }
     return sealedBatches.isEmpty() ? WaitSampler.NOT_WAITING : sealedBatches.getFirst().sealedMs();
-  }
-
-  private int findMostAdvancedFollower() {
-    return node.getStatus().followers().stream()
-        .max(Comparator.comparingLong(FollowerStatus::matchIndex))
-        .map(FollowerStatus::replicaId)
-        .orElse(RaftNode.NO_REPLICA);
   }
 
   /** A follower cannot acknowledge or lead any child before it has applied the split. */
@@ -585,6 +591,7 @@ final class LeaderRowStore extends AbstractRowStore {
           new SealedBatch(payload, openPrecondition, openActions, loop.eventLoop.getMonotonicMs()));
       openPrecondition = NO_PRECONDITION;
       sealedBytes += payload.getLength();
+      reportBatchBytes();
       host.disk.recordAdmission(payload.getLength());
       openActions = new ArrayList<>();
       isCommitRequested = false;

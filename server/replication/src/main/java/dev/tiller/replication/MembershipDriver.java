@@ -197,6 +197,13 @@ final class MembershipDriver {
     return tickCount - lastProgressTick >= LAG_TICKS;
   }
 
+  int findMostAdvancedFollower() {
+    return node.getStatus().followers().stream()
+        .max(Comparator.comparingLong(FollowerStatus::matchIndex))
+        .map(FollowerStatus::replicaId)
+        .orElse(RaftNode.NO_REPLICA);
+  }
+
   /** Returns whether a follower that responds is not caught up. */
   boolean hasFollowerCatchingUp() {
     long requiredIndex = getPastCommitIndex(CAUGHT_UP_TICKS);

@@ -158,6 +158,42 @@ class LeaderRowStoreTest {
   }
 
   @Test
+  void batchMemoryIsFullUntilTheBatchesCommit() {
+    long lastBatch = fillBatchMemory(leader, store);
+
+    cluster.waitUntil(() -> store.getCommittedBatch() >= lastBatch);
+    store.put(KEY, ByteString.copyFrom(new byte[SETTINGS.maxBatchBytes()]));
+
+    assertThat(store.isBatchMemoryFull()).isFalse();
+  }
+
+  @Test
+  void batchesOfAnEndedLeadershipDoNotCount() {
+    TestCluster single = new TestCluster(1, 1, 1);
+    CounterService first = single.awaitService(SHARD_ID);
+    fillBatchMemory(single.getBroker(1), first.store);
+
+    first.store.stepDown("test");
+    single.waitUntil(() -> first.isStopped);
+    RowStore nextStore = single.awaitService(SHARD_ID).store;
+    nextStore.put(KEY, ByteString.copyFrom(new byte[SETTINGS.maxBatchBytes()]));
+
+    assertThat(nextStore.isBatchMemoryFull()).isFalse();
+  }
+
+  /** Returns the last batch that it wrote. */
+  private static long fillBatchMemory(TestBroker leader, RowStore store) {
+    long batchCount = SETTINGS.checkpoints().maxBufferBytes() / 2 / SETTINGS.maxBatchBytes();
+    for (int index = 0; index < batchCount; index++) {
+      assertThat(store.isBatchMemoryFull()).isFalse();
+      store.put(KEY, ByteString.copyFrom(new byte[SETTINGS.maxBatchBytes()]));
+      leader.findService(SHARD_ID);
+    }
+    assertThat(store.isBatchMemoryFull()).isTrue();
+    return store.getOpenBatch() - 1;
+  }
+
+  @Test
   void reservedBytesFillABatchUntilItIsSealed() {
     long batch = store.requestCommit();
     store.reserveBytes(SETTINGS.maxBatchBytes());

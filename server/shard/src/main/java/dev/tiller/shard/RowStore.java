@@ -197,6 +197,14 @@ public interface RowStore {
     return false;
   }
 
+  /**
+   * Returns whether requests must wait until this shard's batches have committed, because those of
+   * all shards exceed the broker's memory limit. Their rows can be far larger than the requests.
+   */
+  default boolean isBatchMemoryFull() {
+    return false;
+  }
+
   /** Counts bytes that {@link ShardService#beforeSeal} will write toward the open batch's size. */
   void reserveBytes(int byteCount);
 

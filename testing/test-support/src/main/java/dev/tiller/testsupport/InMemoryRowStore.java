@@ -57,6 +57,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private Predicate<RowKey> pausedReadFilter = key -> false;
   private boolean inlineReads;
   private boolean overloaded;
+  private boolean batchMemoryFull;
   private double writePressure;
   private double writeDelayMs;
   private long drainBytesPerMs;
@@ -125,6 +126,14 @@ public final class InMemoryRowStore extends AbstractRowStore {
 
   public void setMaxBatchBytes(long maxBatchBytes) {
     this.maxBatchBytes = maxBatchBytes;
+  }
+
+  /** While it is full, no batch is sealed either, as behind a deep pipeline. */
+  public void setBatchMemoryFull(boolean full) {
+    batchMemoryFull = full;
+    if (!full && sealScheduled) {
+      runLater(this::sealBatch);
+    }
   }
 
   /** Returns the size of the largest batch since the last call. */
@@ -264,6 +273,11 @@ public final class InMemoryRowStore extends AbstractRowStore {
   }
 
   @Override
+  public boolean isBatchMemoryFull() {
+    return batchMemoryFull;
+  }
+
+  @Override
   public double getWritePressure() {
     return writePressure;
   }
@@ -336,6 +350,9 @@ public final class InMemoryRowStore extends AbstractRowStore {
   }
 
   private void sealBatch() {
+    if (batchMemoryFull) {
+      return;
+    }
     beforeSeal.run();
     sealScheduled = false;
     largestBatchBytes = Math.max(largestBatchBytes, batches.sealBatch(null).getLength());

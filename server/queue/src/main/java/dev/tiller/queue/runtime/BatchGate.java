@@ -7,7 +7,8 @@ import java.util.PriorityQueue;
 /**
  * Bounds the size of a log entry. The host seals a full batch only between calls, but one task can
  * resume any number of requests that have waited. Those that find the batch full wait here, in
- * order of their arrival at the shard, until it is sealed.
+ * order of their arrival at the shard, until it is sealed. They also wait while the broker has too
+ * many uncommitted bytes.
  */
 public final class BatchGate {
   private record Waiter(long arrivalNumber, Runnable action) {}
@@ -25,7 +26,7 @@ public final class BatchGate {
 
   /** Returns whether a request may write now without overtaking one that waits. */
   public boolean isOpen() {
-    return waiters.isEmpty() && !store.isBatchFull();
+    return waiters.isEmpty() && hasRoom();
   }
 
   /** Runs {@code waiter} in a later task, after the earlier waiters, when a batch has room. */
@@ -52,8 +53,12 @@ public final class BatchGate {
     }
   }
 
+  private boolean hasRoom() {
+    return !store.isBatchFull() && !store.isBatchMemoryFull();
+  }
+
   private void runWaiters() {
-    while (!waiters.isEmpty() && !store.isBatchFull()) {
+    while (!waiters.isEmpty() && hasRoom()) {
       waiters.remove().action().run();
     }
     if (!waiters.isEmpty()) {
