@@ -19,7 +19,7 @@ A queue that has accepted a row of the batch is now left to the producer's retri
 
 That tester also stopped the relay with a full quota that also covered `outbox.refused`. Such a notice is postponed in the same way.
 
-**Remaining.** A queue that is full but drains within the send timeout still slows the others to its rate, as it does for any producer.
+A queue that is full but drains within the send timeout [needed another fix](slow-full-queue-delayed-the-relay.md).
 
 **Cost.** The relay's send timeout is 20 s instead of 60 s, and all queues wait that long when one becomes full. While it stays full, the relay opens an epoch every 10 s.
 

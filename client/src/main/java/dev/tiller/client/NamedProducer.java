@@ -49,6 +49,9 @@ public interface NamedProducer extends Producer {
   /** Returns when this epoch began, by its broker's clock. It relates that clock to another. */
   Instant getOpenTime();
 
+  /** Returns how many attempts a queue at its {@code max_depth} has refused, and so delayed. */
+  long getMaxDepthRefusalCount();
+
   /**
    * Sends a message with the application's sequence. A sequence that is stored already yields a
    * duplicate receipt. One that skips a sequence fails with {@link ErrorCode#SEQUENCE_GAP}, as do

@@ -59,6 +59,7 @@ public final class OutboxRelay {
   private static final String LOCK_TIMEOUT_SQL_STATE = "55P03";
   private static final long POLL_INTERVAL_MS = 100;
   private static final long RETRY_DELAY_MS = 1000;
+  private static final long MIN_TURN_NANOS = 1_000_000_000;
   private static final long STOPPED_LOG_INTERVAL_MS = 60_000;
 
   /** A queue at its {@code max_depth} holds back the others for this long. */
@@ -100,10 +101,7 @@ public final class OutboxRelay {
   private static final String RELEASE_LEASE =
       "UPDATE outbox_counter SET lease_expires_at = now() WHERE xmin::text = ?";
 
-  /**
-   * After {@code pg_restore --disable-triggers}, a session in the replica role would skip the
-   * trigger.
-   */
+  /** After {@code pg_restore --disable-triggers}, sessions in the replica role would skip it. */
   private static final String REPAIR_TRIGGER =
       """
       DO $$ BEGIN
@@ -166,7 +164,7 @@ public final class OutboxRelay {
   /**
    * Numbers up to 100 rows or about 1 MB, which the relay can read within its lease. It matches
    * nothing if one of them is from a dump. Its scan may outlast the lease, so it locks the counter
-   * first and renews the lease last.
+   * first and renews the lease last. The last column is whether it has numbered all waiting rows.
    */
   private static final String NUMBER_ROWS =
       """
@@ -193,7 +191,8 @@ public final class OutboxRelay {
       UPDATE outbox_counter SET last_sequence = counter.last_sequence + (SELECT count(*) FROM batch),
         lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM batch) scan)
           + interval '3 s'
-      FROM counter RETURNING outbox_counter.xmin, outbox_counter.last_sequence
+      FROM counter RETURNING outbox_counter.xmin, outbox_counter.last_sequence,
+        (SELECT count(*) < 100 AND count(*) = (SELECT count(*) FROM batch) FROM candidates)::text
       """;
 
   /** A row that is far above Tiller's limits has a null queue, since it may not fit in memory. */
@@ -257,6 +256,11 @@ public final class OutboxRelay {
 
   /** The full queues, each with the {@link System#nanoTime} until which its rows are skipped. */
   private final Map<String, Long> retryNanosByQueue = new HashMap<>();
+
+  /** The queues of batches that waited for a full queue. The others get a turn without them. */
+  private final List<String> deferredQueues = new ArrayList<>();
+
+  private long turnEndNanos = System.nanoTime();
 
   /** The numbered rows are sent one at a time, since a batch's refusal does not name its cause. */
   private boolean sendsSingly;
@@ -403,6 +407,8 @@ public final class OutboxRelay {
     sendsSingly |= mayHaveUnknownFullQueues;
     while (renewLease()) {
       executeSql(REPAIR_TRIGGER);
+      long startNanos = System.nanoTime();
+      long refusalCount = producer.getMaxDepthRefusalCount();
       List<PendingRow> rows = sendNumberedRows(producer);
       if (rows == null) {
         return;
@@ -423,16 +429,27 @@ public final class OutboxRelay {
         sendsSingly = mayHaveUnknownFullQueues;
       }
       mayHaveUnknownFullQueues = false;
-      sendsSingly |= retryNanosByQueue.values().removeIf(nanos -> System.nanoTime() - nanos >= 0);
-      String[] fullQueues = retryNanosByQueue.keySet().toArray(String[]::new);
-      List<String> lastSequence =
-          updateCounter(NUMBER_ROWS, counterVersion, savedSequence, fullQueues);
-      if (lastSequence.isEmpty()) {
+      long nowNanos = System.nanoTime();
+      if (producer.getMaxDepthRefusalCount() > refusalCount && nowNanos - turnEndNanos >= 0) {
+        deferredQueues.addAll(savedQueues);
+        turnEndNanos = nowNanos + Math.max(MIN_TURN_NANOS, nowNanos - startNanos);
+      }
+      sendsSingly |= retryNanosByQueue.values().removeIf(nanos -> nowNanos - nanos >= 0);
+      List<String> skippedQueues = new ArrayList<>(deferredQueues);
+      skippedQueues.addAll(retryNanosByQueue.keySet());
+      String[] queueArray = skippedQueues.toArray(String[]::new);
+      List<String> result = updateCounter(NUMBER_ROWS, counterVersion, savedSequence, queueArray);
+      if (result.isEmpty()) {
         LOGGER.warning("Ending epoch " + producer.getEpoch() + " after a takeover or a restore");
         Thread.sleep(POLL_INTERVAL_MS);
         return;
       }
-      if (Long.parseLong(lastSequence.get(0)) == savedSequence) {
+      boolean isTurnOver = Boolean.parseBoolean(result.get(1)) || nowNanos - turnEndNanos >= 0;
+      if (isTurnOver && !deferredQueues.isEmpty()) {
+        // Which queue is full is unknown, so only the older half returns.
+        deferredQueues.subList(0, (deferredQueues.size() + 1) / 2).clear();
+        turnEndNanos = System.nanoTime() + MIN_TURN_NANOS;
+      } else if (Long.parseLong(result.get(0)) == savedSequence) {
         Thread.sleep(POLL_INTERVAL_MS);
       }
     }
@@ -522,9 +539,7 @@ public final class OutboxRelay {
     }
   }
 
-  /**
-   * Records the counter's new version, and returns the other columns, or none if no row matched.
-   */
+  /** Records the counter's new version, and returns the other columns, or none without a match. */
   private List<String> updateCounter(String sql, Object... parameters) throws SQLException {
     List<String> columns = executeSql(sql, parameters);
     if (!columns.isEmpty()) {
@@ -539,8 +554,17 @@ public final class OutboxRelay {
    */
   private List<String> executeSql(String sql, Object... parameters) throws SQLException {
     while (true) {
-      try {
-        return executeSqlOnce(sql, parameters);
+      try (PreparedStatement statement = database.prepareStatement(sql)) {
+        for (int index = 0; index < parameters.length; index++) {
+          statement.setObject(index + 1, parameters[index]);
+        }
+        List<String> columns = new ArrayList<>();
+        if (statement.execute() && statement.getResultSet().next()) {
+          for (int index = 1; index <= statement.getMetaData().getColumnCount(); index++) {
+            columns.add(statement.getResultSet().getString(index));
+          }
+        }
+        return columns;
       } catch (SQLException failure) {
         if (!LOCK_TIMEOUT_SQL_STATE.equals(failure.getSQLState())) {
           throw failure;
@@ -550,25 +574,7 @@ public final class OutboxRelay {
     }
   }
 
-  private List<String> executeSqlOnce(String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = database.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
-      List<String> columns = new ArrayList<>();
-      if (statement.execute() && statement.getResultSet().next()) {
-        for (int index = 1; index <= statement.getMetaData().getColumnCount(); index++) {
-          columns.add(statement.getResultSet().getString(index));
-        }
-      }
-      return columns;
-    }
-  }
-
-  /**
-   * The driver has no timeout by default. A {@code socketTimeout} in {@code jdbcUrl} overrides this
-   * one.
-   */
+  /** The driver has no default timeout. One in {@code jdbcUrl} overrides this one. */
   private static Connection connectDatabase(String jdbcUrl) throws SQLException {
     Properties defaults = new Properties();
     defaults.setProperty("socketTimeout", "30");

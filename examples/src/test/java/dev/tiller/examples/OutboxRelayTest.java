@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Follows "Operating the outbox relay" in README.md. */
@@ -296,6 +297,7 @@ class OutboxRelayTest extends OutboxFixture {
     await()
         .atMost(Duration.ofMinutes(3))
         .until(() -> postgres.queryNumber("SELECT count(*) FROM outbox") == 3);
+    awaitLogLine("Sending rows singly");
     insertRows(QUEUE, 5, 5);
     awaitOutboxSize(3);
     assertStoredRows(QUEUE, 5);
@@ -322,6 +324,41 @@ class OutboxRelayTest extends OutboxFixture {
     awaitOutboxSize(1);
     assertStoredRows(QUEUE, 2);
     assertNoLogLine("Sending rows singly");
+  }
+
+  @Test
+  void otherQueuesOvertakeAFullQueueThatDrainsSlowly() throws SQLException {
+    admin.createQueue("full", QueueOptions.DEFAULT.withMaxDepth(1)).join();
+    insertRows(QUEUE, 1, 1);
+    startRelay();
+    awaitOutboxSize(0);
+    postgres.executeSql("BEGIN");
+    for (int row = 2; row <= 500; row++) {
+      insertRows("full", 6 * row - 11, 6 * row - 6);
+      insertRows(QUEUE, row, row);
+    }
+    postgres.executeSql("COMMIT");
+
+    // The full queue gets room only for a batch that has waited from one poll to the next.
+    AtomicLong previousSequence = new AtomicLong();
+    await()
+        .pollInterval(Duration.ofMillis(500))
+        .atMost(Duration.ofMinutes(3))
+        .until(
+            () -> {
+              long sequence = postgres.queryNumber("SELECT last_sequence FROM outbox_counter");
+              if (previousSequence.getAndSet(sequence) == sequence) {
+                admin.getMessageAdmin().purgeQueue("full", count -> {}).join();
+              }
+              return postgres.queryNumber("SELECT count(*) FROM outbox WHERE queue <> 'full'") == 0;
+            });
+
+    assertThat(postgres.queryNumber("SELECT count(*) FROM outbox")).isPositive();
+    assertStoredRows(QUEUE, 500);
+    admin.updateQueue("full", QueueOptions.DEFAULT.withMaxDepth(0)).join();
+    awaitOutboxSize(0);
+    assertThat(admin.getMessageAdmin().getQueueStats("full").join().storedTotal())
+        .isEqualTo(6 * 499);
   }
 
   @Test

@@ -74,6 +74,11 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
   }
 
   @Override
+  public long getMaxDepthRefusalCount() {
+    return tracker.getMaxDepthRefusalCount();
+  }
+
+  @Override
   public CompletableFuture<SendReceipt> send(Message message) {
     return ClientCall.catchRefusal(
         () -> {

@@ -332,6 +332,7 @@ final class SendSession {
     }
     if (response.hasFailure()) {
       batch.recordFailure(response.getFailure());
+      tracker.recordFailedAttempt(response.getFailure());
       recovering = true;
     } else {
       failureCount = 0;

@@ -10,6 +10,7 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.IntrusiveList;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class SendTracker {
   private final IntrusiveList<PendingSend> unreportedSends = new IntrusiveList<>();
 
   private final Deque<Flush> flushes = new ArrayDeque<>(1);
+  private final AtomicLong maxDepthRefusalCount = new AtomicLong();
   private long nextOrdinal;
   private @Nullable Stop stop;
   private EventLoop.@Nullable Timer timeoutTimer;
@@ -57,6 +59,17 @@ final class SendTracker {
     if (timeoutTimer == null) {
       timeoutTimer = context.getLoop().schedule(timeoutMs, this::expireSends);
     }
+  }
+
+  void recordFailedAttempt(Failure failure) {
+    if (failure.getAtMaxDepth()) {
+      maxDepthRefusalCount.incrementAndGet();
+    }
+  }
+
+  /** Any thread may call it. */
+  long getMaxDepthRefusalCount() {
+    return maxDepthRefusalCount.get();
   }
 
   /** Runs {@code listener} once every send tracked so far is reported. */
