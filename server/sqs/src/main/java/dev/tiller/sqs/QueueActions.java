@@ -38,6 +38,16 @@ final class QueueActions {
     String queue = parameters.getText("QueueName");
     Map<String, String> attributes = parameters.getTextMap("Attributes");
     attributes.putIfAbsent("FifoQueue", "false");
+    return createQueue(request, queue, attributes)
+        .exceptionallyCompose(
+            failure ->
+                SqsException.fromFailure(failure).getError() == SqsError.QUEUE_NAME_EXISTS
+                    ? repeatCreation(request, queue, attributes, failure)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static CompletableFuture<Map<String, String>> createQueue(
+      SqsRequest request, String queue, Map<String, String> attributes) {
     PutQueue.Builder put =
         PutQueue.newBuilder()
             .setName(queue)
@@ -45,7 +55,7 @@ final class QueueActions {
             .setDefaults(DEFAULTS)
             .setChanges(
                 QueueAttributes.parseAttributes(queue, attributes)
-                    .addAllTags(parseTags(parameters, "tags")))
+                    .addAllTags(parseTags(request.parameters(), "tags")))
             .setRequestDateMs(request.getAdminDateMs());
     return SqsException.mapErrors(
             putQueue(request, put), Map.of(ErrorCode.CONFLICT, SqsError.QUEUE_NAME_EXISTS))
@@ -59,6 +69,23 @@ final class QueueActions {
                   ? SqsError.QUEUE_DELETED_RECENTLY.createException("%s", refusal.getMessage())
                   : refusal;
             });
+  }
+
+  /**
+   * Leaves out the attributes that the existing queue reports with the same value. One can stand
+   * for another setting, as 14 days do for no TTL.
+   */
+  private static CompletableFuture<Map<String, String>> repeatCreation(
+      SqsRequest request, String queue, Map<String, String> attributes, Throwable conflict) {
+    return request
+        .readQueue(queue)
+        .thenApply(entry -> QueueAttributes.formatSettings(entry, request::formatArn))
+        .exceptionally(failure -> Map.of())
+        .thenCompose(
+            reported ->
+                attributes.entrySet().removeAll(reported.entrySet())
+                    ? createQueue(request, queue, attributes)
+                    : CompletableFuture.failedFuture(conflict));
   }
 
   static CompletableFuture<?> setAttributes(SqsRequest request) {

@@ -1,6 +1,7 @@
 package dev.tiller.sqs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.APPROXIMATE_RECEIVE_COUNT;
 import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeName.SENT_TIMESTAMP;
@@ -9,6 +10,7 @@ import static software.amazon.awssdk.services.sqs.model.MessageSystemAttributeNa
 import dev.tiller.protocol.Limits;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
@@ -17,6 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.services.sqs.SqsClient;
 import software.amazon.awssdk.services.sqs.model.Message;
 import software.amazon.awssdk.services.sqs.model.MessageAttributeValue;
+import software.amazon.awssdk.services.sqs.model.QueueNameExistsException;
 
 /** The requests of other SDKs, and the system attributes as SQS's API model defines them. */
 class CompatibilityTest {
@@ -44,6 +47,30 @@ class CompatibilityTest {
       withExceptions = AssertionError.class)
   void retryWithoutAnInvocationIdIsStoredOnce() {
     assertThat(countCopiesAfterRetry()).isEqualTo(1);
+  }
+
+  @Test
+  void existingQueueIsCreatedAgainOnlyWithTheAttributesThatItReports() {
+    TestQueue queue = TestQueue.createStandard(sqs);
+    String name = queue.url().substring(queue.url().lastIndexOf('/') + 1);
+    Map<String, String> reported =
+        sqs.getQueueAttributes(
+                read ->
+                    read.queueUrl(queue.url())
+                        .attributeNamesWithStrings("MessageRetentionPeriod", "VisibilityTimeout"))
+            .attributesAsStrings();
+    Map<String, String> changed = new HashMap<>(reported);
+    changed.put("DelaySeconds", "1");
+
+    assertThat(
+            sqs.createQueue(creation -> creation.queueName(name).attributesWithStrings(reported))
+                .queueUrl())
+        .isEqualTo(queue.url());
+    assertThatThrownBy(
+            () ->
+                sqs.createQueue(
+                    creation -> creation.queueName(name).attributesWithStrings(changed)))
+        .isInstanceOf(QueueNameExistsException.class);
   }
 
   @Test
