@@ -313,6 +313,34 @@ class IdempotentSendTest {
   }
 
   @Test
+  void fastSenderIsAcceptedWithinAnExactWindowThatExceedsTheQueuesWindow() {
+    OutgoingMessage.Builder message = createSend("key", "a");
+    editIdempotency(message).setExactWindowMs(300_000).setCreatedAtMs(createdAtMs + 200_000);
+
+    assertThat(sendMessage(message).hasFailure()).isFalse();
+    cluster.loop.advanceMs(10_000);
+    assertThat(sendMessage(message).getDuplicate()).isTrue();
+    cluster.loop.advanceMs(400_000);
+    assertThat(sendMessage(message).getFailure().getCode())
+        .isEqualTo(FailureCode.IDEMPOTENCY_KEY_EXPIRED);
+    createdAtMs = cluster.loop.getWallClockMs();
+    assertThat(sendMessage(createSend("key", "b")).hasFailure()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A queue has one horizon, which the records of its short window raise",
+      withExceptions = AssertionError.class)
+  void slowSenderIsAcceptedWithinAnExactWindowAfterAnotherRecordWasTrimmed() {
+    sendMessage(createSend("key", "native"));
+    cluster.loop.advanceMs(2L * WINDOW_MS);
+    OutgoingMessage.Builder message = createSend("key", "a");
+    editIdempotency(message).setExactWindowMs(300_000).setCreatedAtMs(createdAtMs - 1000);
+
+    assertThat(sendMessage(message).hasFailure()).isFalse();
+  }
+
+  @Test
   void entriesOfABatchShareARecordAndAreEachStoredOnce() {
     List<IdempotentResult> first = getResults(submitSend(createEntry(0), createEntry(9)));
     IdempotentResult other = sendMessage(createSend("key", "other"));

@@ -209,7 +209,9 @@ public final class IdempotentSendHandler {
         return answerRepeat(liveRecord, idempotency, contentHash);
       }
       long windowMs = IdempotentSends.getWindowMs(queue.getSettings());
-      Failure failure = checkCreationTime(idempotency.getCreatedAtMs(), windowMs);
+      Failure failure =
+          checkCreationTime(
+              idempotency.getCreatedAtMs(), Math.max(windowMs, idempotency.getExactWindowMs()));
       if (failure == null && runtime.refusedAttempts.isRefusedCopy(idempotency)) {
         failure =
             Failures.create(FailureCode.CONFLICT, "another copy of this request has been refused");
