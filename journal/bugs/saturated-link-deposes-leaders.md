@@ -1,51 +1,54 @@
-# A saturated link deposes leaders that have a majority
-
-**Open.** [A patch](saturated-link-deposes-leaders.patch) shortens most outages. It is not applied, because it has had neither an independent test nor 20,000 seeds, and one of its three runs still failed.
+# A saturated link deposed leaders that had a majority
 
 **Found by** a model tester on a02f8dc9, with three broker processes and `loop-count=1`. Release 0.5.0 behaves alike.
 
-**Symptom.** One broker could receive 40 Mbit/s, which was less than the load, and another was killed 30 s later. In five runs, the longest time for which a queue did not answer was 15, 25, 44, 51 and 51 s; the observation
-ended after 50 s. In a longer run, 17 of 18 shards had no leader. Without the limit it was at most 1 s. Nothing was lost.
+**Symptom.** One broker could receive 40 Mbit/s, a third of the load, and another was killed 30 s later. In five runs, the longest time for which a queue did not answer was 15, 25, 44, 51 and 51 s; the observation
+ended after 50 s. In a longer run, 17 of 18 shards had no leader. Nothing was lost.
 
-**Cause.** Heartbeats, votes and acknowledgements share one ordered stream with the entries of all shards. A leader steps down after 1 s without a response from its quorum, and an election needs two round trips.
-The durations below are computed for 40 Mbit/s.
+**The leaders now stay, but the tester's case still fails.** Its survivor lacks up to 300 MB of log at the kill, which is a minute on that link. That is the known wait for a lagging voter (`CatchUpScenarioTest`).
 
-- Up to 24 MiB wait in `PeerSendQueue`, 8 MiB in Netty and 4 MiB in the socket: over 7 s.
-- A full channel becomes writable again after 4 MiB, or 0.8 s, but `PeerSendQueue` drops all messages after 300 ms. That is not the whole cause: one run had outages of 51 s, and the first broker dropped nothing.
-- `SlowFrameReporter` postpones the timeouts only while a single frame takes over 200 ms. It ignores a backlog of shorter ones.
+**Causes.** A trace of roles, match indexes and queue sizes showed four.
 
-**The patch** has three parts, and changes no format or message.
+1. Heartbeats, votes and acknowledgements waited behind up to 24 MiB in `PeerSendQueue`, 8 MiB in Netty and 4 MiB in the socket. All were dropped once the link had been unwritable for 300 ms.
+2. A leader stepped down after 1 s without a response, although the follower was acknowledging other shards' entries. Only a single frame of over 200 ms postponed that.
+3. A new leader counted a follower as unverified until its first response, so it had no quorum even while that timeout was postponed. With a round trip of 2 s, a shard was elected every 3 s and stepped down 1 s later, without end.
+4. Two voters with equal logs split the vote again and again. Their timeouts differ by at most 0.5 s, and each won its pre-vote before the other's vote request arrived.
 
-1. `SlowFrameReporter` treats frames without a gap as one slow frame, and messages are dropped after 4 s instead of 300 ms.
-2. Leaders wait once two full requests (2 MiB) are queued for an unwritable link, instead of two windows.
-3. A replication channel is unwritable above 512 KiB, instead of 8 MiB.
+**Fix.** No message or format changes, and no rule for granting a vote or counting a commit is relaxed.
 
-Each row is one run of the tester's case on 909152ed, on a machine that other work loaded. The case fails above 25 s, and 51 s means the whole observation. Drops are those of the surviving broker with the fast link.
+1. A replication channel is unwritable above 512 KiB, and leaders take turns once 2 MiB wait for it. Votes and acknowledgements overtake that queue. Messages are dropped after 4 s.
+2. An acknowledgement that is over 0.5 s late shows a link that works in both directions and has a backlog. While such acknowledgements continue, the broker's leaders wait up to 10 s for that peer. Followers' timers are unchanged.
+3. For stepping down only, a follower that has yet to respond counts as verified.
+4. For 10 s after a split vote, the candidate with the lower ID refuses the other's pre-votes.
 
-| Parts | Kill after | Longest outage of the eight queues | Of the controller | Sends saved in 50 s | Drops | Served again after the load |
-|---|---|---|---|---|---|---|
-| None | 30 s | 17 to 51 s | 17 s | 351 | 7,189 | 15 s |
-| 1 | 30 s | 23 to 51 s | 26 s | 461 | 0 | **not within 90 s** |
-| 1, 2 | 30 s | 51 s | 41 s | 173 | 0 | 44 s |
-| All | 30 s | 6 to 10 s | 7 s | 6,492 | 0 | 3 s |
-| All | 30 s | 21 to 46 s | 23 s | 4,827 | 0 | 6 s |
-| All | 30 s | 7 to 15 s | 10 s | 5,839 | 0 | 3 s |
-| None | 5 s | 6 to 51 s | 5 s | 5,007 | 0 | 1 s |
-| None | 5 s | 7 to 39 s | 6 s | 5,801 | 308 | 4 s |
-| 1 | 5 s | 7 to 19 s | 6 s | 6,847 | 0 | 5 s |
-| 1, 2 | 5 s | 7 to 22 s | 7 s | 5,902 | 0 | 5 s |
+**Runs.** Other work loaded the machine. The case fails above 25 s, and 51 s means the whole observation. No leader stepped down on a timeout in the first two rows of the fix.
 
-Without the limit, the patch gave at most 0 s in one run, with the kill after 5 s. With it, the unit tests of `transport` and `replication`, those of the packages `protocol.routing` and `broker.connection`, and seeds 46560001 to 46560300 pass.
-The simulated network ignores part 3 and reports no partial frames, so the seeds cover only part 2 and the longer timeout.
+| Code | Kill after | Longest outage of any queue | Sends saved in 50 s |
+|---|---|---|---|
+| Fix | 5 s | 15, 2 and 14 s | 5,819, 6,734 and 6,388 |
+| Fix | 30 s | 44 s, with about 270 MB to catch up | 3,051 |
+| Fix, fast link | 30 s | 0 s | 20,055 |
+| Fix, `loop-count=4` | 5 s | 14 s | 7,107 |
+| Fix, slow broker of 0.5.1 | 5 s | 13 s | 6,627 |
+| Fix, both other brokers of 0.4 | 5 s | 18 s | 5,689 |
+| 0.5.1 | 5 s | 32 s; 39 and 51 s on 909152ed | 5,207 |
+| First attempt | 30 s | 19 and 51 s; earlier 10, 15 and 46 s | 4,488 and 2,402 |
 
-**What remains.**
+The 15 s are probably the latency of a read behind the sends that clients have queued.
 
-- Parts 1 and 2 without part 3 were no improvement with the kill after 30 s, although they make the test below pass. That test has no socket buffer, and part 3 has no test.
-- The run that did not recover was not traced. It contained only part 1, so check that the whole patch cannot do the same.
-- In the failed run of the whole patch, one replica had no leader in most samples, and the controller kept starting transfers of leadership. The controller should not choose a broker behind a saturated link.
-- Throughput on fast links was not measured. Part 3 makes them unwritable more often, and each retry waits 1 ms. Part 2 can make a leader read entries twice.
-- On a busy link, part 1 may postpone the failover of a stalled loop by up to 10 s, since a report applies to all of a broker's shards. Clients and relays also get these reports.
-- Other rates, the default `loop-count`, TLS, mixed releases and the system tests were not run.
-- The socket's buffer still delays each vote. A second connection for messages without entries would avoid that at any rate, but a heartbeat that overtakes entries is rejected today. It was not tried.
+**Options that failed.**
 
-**Test.** `SaturatedLinkTest.leadersRemainWhileShardsCatchUp` is expected to fail: all eight leaders step down. The patch makes it pass, and adds `SlowFrameReporterTest`, which fails without part 1.
+- The first attempt had the buffer limits, and reported frames without a gap as one slow frame. Its failing run showed cause 3. Its reports also postponed followers' elections and reached clients, so they were not kept.
+- Late acknowledgements were first counted per loop. The leaders of another loop behind the same bottleneck then stepped down.
+- Permits were granted whenever the link was writable for a moment, so the queue jumped from 2 to 11 MB. Outages were 21 and 25 s with the kill after 5 s.
+
+**Not tried.** These shards hold a few MB, so a snapshot would be faster than their logs. It would erase one of the last two replicas, and on a fast link it would slow a failover, so it needs an estimate of the link's rate.
+
+**Cost.**
+
+- A leader whose replica on a peer is silent, and whose quorum needs it, stays for up to 10 s while that peer acknowledges other shards late. A slow disk or a deferred voter does that too.
+- With five voters, an election can wait 10 s if the lower ID loses its quorum right after a split vote, and its rival needs its pre-vote.
+- Leaders take turns sooner on a fast link whose socket is full. Throughput was not measured, nor was TLS.
+- A broker whose loops are a second late is not helped: `StarvedHostScenarioTest.shardOfTwoServesIfOneBrokersLoopsAreASecondLate` still fails.
+
+**Tests.** `SaturatedLinkTest`, `DelayedLinkTest`, `PeerSendQueueTest.votesOvertakeWaitingEntries` and `NettyTransportTest.staysWritableUpToItsOwnLimit`. Seeds 48410001 to 48410400 pass.

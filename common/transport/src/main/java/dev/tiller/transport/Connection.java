@@ -44,6 +44,12 @@ public interface Connection {
   /** Returns false while so much is buffered that the caller should stop sending. */
   boolean isWritable();
 
+  /**
+   * Makes an established connection unwritable while more than {@code maxBytes} wait for its
+   * socket. An implementation without such a buffer ignores it.
+   */
+  default void setMaxWritableBytes(int maxBytes) {}
+
   /** Sets the size above which an incoming frame closes the connection. */
   void setMaxIncomingFrameBytes(int maxBytes);
 

@@ -34,6 +34,9 @@ final class Election {
    */
   private static final int MAX_REACTIVE_ROUNDS = 3;
 
+  /** The ID also decides for this many election timeouts after a split vote. */
+  private static final int SPLIT_VOTE_TIMEOUT_COUNT = 10;
+
   /** The ticks for which a slow frame may at first delay a leader's messages. */
   private static final int SLOW_TRANSFER_TIMEOUT_TICKS = 100;
 
@@ -54,6 +57,9 @@ final class Election {
 
   /** The term in which each replica last cancelled a campaign, since the last leader contact. */
   private final Map<Integer, Long> yieldTerms = new TreeMap<>();
+
+  /** The other candidates of {@link #candidacy}'s term, with the ticks of their vote requests. */
+  private final Map<Integer, Long> rivalRequestTicks = new TreeMap<>();
 
   private Role role = Role.FOLLOWER;
   private long currentTick;
@@ -194,6 +200,7 @@ final class Election {
       Map<Integer, Long> incarnations = new TreeMap<>();
       contacts.forEach((voterId, contact) -> incarnations.put(voterId, contact.incarnation()));
       candidacy = new Candidacy(incarnations);
+      rivalRequestTicks.clear();
       startRound(Role.CANDIDATE);
     }
   }
@@ -209,6 +216,9 @@ final class Election {
     }
     boolean isEligible =
         message.term() >= log.getCurrentTerm() && !position.isBefore(log.getAcknowledgedPosition());
+    if (candidacy != null && !request.preVote() && message.term() == log.getCurrentTerm()) {
+      rivalRequestTicks.putIfAbsent(message.senderId(), currentTick);
+    }
     if (hasActiveLeader && request.preVote()) {
       refusedPreVote = message;
       refusedPreVoteTick = currentTick;
@@ -357,7 +367,22 @@ final class Election {
 
   private boolean hasPriorityOver(RaftMessage request, LogPosition candidatePosition) {
     return candidatePosition.isBefore(log.getLastPosition())
-        || (isCompetingRequest(request) && winsTieBreak(request, candidatePosition));
+        || ((isCompetingRequest(request) || isPreVoteAfterSplitVote(request))
+            && winsTieBreak(request, candidatePosition));
+  }
+
+  /**
+   * Returns whether the sender has recently split this term's vote with this replica. If a round
+   * trip takes longer than the timeouts differ, both would win each pre-vote and split each vote.
+   */
+  private boolean isPreVoteAfterSplitVote(RaftMessage request) {
+    Long requestTick = rivalRequestTicks.get(request.senderId());
+    return candidacy != null
+        && requestTick != null
+        && currentTick - requestTick < (long) SPLIT_VOTE_TIMEOUT_COUNT * electionTicks
+        && request.isPreVoteRequest()
+        && request.term() == log.getCurrentTerm()
+        && canCampaign();
   }
 
   private boolean winsTieBreak(RaftMessage request, LogPosition candidatePosition) {

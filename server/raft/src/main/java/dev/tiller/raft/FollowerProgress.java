@@ -13,6 +13,9 @@ import dev.tiller.raft.RaftMessage.AppendResponse;
 final class FollowerProgress {
   private static final long UNKNOWN_INCARNATION = 0;
 
+  /** A follower that has not responded for this many election timeouts is not merely delayed. */
+  private static final int MAX_DELAY_TIMEOUTS = 10;
+
   private final int id;
   private final int timeoutTicks;
   private boolean isVoter;
@@ -20,6 +23,9 @@ final class FollowerProgress {
 
   /** Unlike {@link #idleTicks}, any evidence that the follower runs resets it. */
   private long silenceTicks;
+
+  /** The remaining ticks for which a backlog on the link explains missing responses. */
+  private int backlogTicks;
 
   private boolean wasHeard;
   private long incarnation = UNKNOWN_INCARNATION;
@@ -55,6 +61,15 @@ final class FollowerProgress {
     return idleTicks < timeoutTicks;
   }
 
+  /** Returns whether the follower responds, or its requests may be waiting in a moving backlog. */
+  boolean isActiveOrDelayed() {
+    return isActive() || (backlogTicks > 0 && idleTicks < (long) MAX_DELAY_TIMEOUTS * timeoutTicks);
+  }
+
+  void recordBacklog() {
+    backlogTicks = timeoutTicks;
+  }
+
   long getIdleTicks() {
     return idleTicks;
   }
@@ -74,6 +89,11 @@ final class FollowerProgress {
 
   Verification getVerification() {
     return verification;
+  }
+
+  /** Assumes the best until the first response, so it must never decide a commit. */
+  Verification getExpectedVerification() {
+    return incarnation == UNKNOWN_INCARNATION ? Verification.VERIFIED : verification;
   }
 
   boolean isVerified() {
@@ -126,17 +146,21 @@ final class FollowerProgress {
     if (isActive()) {
       idleTicks = 0;
       silenceTicks = 0;
+    } else if (backlogTicks > 0) {
+      recordBacklog();
     }
   }
 
   /** Makes the follower inactive after at most {@code remainingTicks} without a response. */
   void shortenTimeout(int remainingTicks) {
     idleTicks = Math.max(idleTicks, timeoutTicks - remainingTicks);
+    backlogTicks = Math.min(backlogTicks, remainingTicks);
   }
 
   void onTick() {
     idleTicks++;
     silenceTicks++;
+    backlogTicks = Math.max(0, backlogTicks - 1);
   }
 
   void recordSender(RaftMessage response, long lastIndex) {

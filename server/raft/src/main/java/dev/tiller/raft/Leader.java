@@ -89,8 +89,7 @@ final class Leader {
       return currentTick - Collections.max(conflictTicks.values())
           > local.getSettings().electionTicks();
     }
-    return (currentTick >= local.getSettings().electionTicks()
-            && !hasActiveQuorum(log.getMembership()))
+    return (currentTick >= local.getSettings().electionTicks() && !expectsQuorum())
         || (log.isDiskStalled() && log.getCommitIndex() > log.getDurableIndex());
   }
 
@@ -167,6 +166,13 @@ final class Leader {
     Replicator replicator = findReplicator(replicaId);
     if (replicator != null) {
       replicator.getProgress().postponeTimeout();
+    }
+  }
+
+  void onLinkBacklog(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    if (replicator != null) {
+      replicator.getProgress().recordBacklog();
     }
   }
 
@@ -369,6 +375,21 @@ final class Leader {
         local.setHasAllCommittedEntries(isVoter && Quorum.requiresAllVoters(log.getMembership()));
       }
     }
+  }
+
+  /** Returns whether the voters that respond, or are merely delayed, may form a quorum. */
+  private boolean expectsQuorum() {
+    Quorum quorum = new Quorum(log.getMembership(), local.hasAllCommittedEntries());
+    if (isVoter) {
+      quorum.addVoter(local.getId(), local.getVerification());
+    }
+    for (Replicator replicator : replicators) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress.isVoter() && progress.isActiveOrDelayed()) {
+        quorum.addVoter(progress.getId(), progress.getExpectedVerification());
+      }
+    }
+    return quorum.isReached();
   }
 
   private boolean hasActiveQuorum(Membership membership) {

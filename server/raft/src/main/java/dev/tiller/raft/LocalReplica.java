@@ -138,6 +138,10 @@ final class LocalReplica {
     return host.requestSendPermit(receiverId, isRenewal);
   }
 
+  void reportLateAcknowledgement(int followerId) {
+    host.reportLateAcknowledgement(followerId);
+  }
+
   void sendSnapshot(int receiverId) {
     host.sendSnapshot(receiverId);
   }

@@ -49,4 +49,10 @@ public interface RaftHost {
    * has succeeded or failed.
    */
   void sendSnapshot(int receiverId);
+
+  /**
+   * Reports that {@code followerId} has acknowledged a request after more than half an election
+   * timeout. Its link works in both directions, but other groups' heartbeats may be waiting in it.
+   */
+  default void reportLateAcknowledgement(int followerId) {}
 }

@@ -134,8 +134,7 @@ public final class RaftNode {
 
   /**
    * Reports that another replica knows the entry with this index and term as committed. Entries of
-   * the current term are ignored: a leader verifies replicas only by commits that it counted
-   * itself.
+   * the current term are ignored: a leader verifies replicas only by commits that it has counted.
    */
   public void onCommitReported(long index, long term) {
     if (term < getTerm() && log.getMetadata().containsEntry(index, term)) {
@@ -152,6 +151,13 @@ public final class RaftNode {
       leader.onSlowTransfer(replicaId);
     } else if (replicaId == follower.getLeaderId()) {
       election.postponeTimeout();
+    }
+  }
+
+  /** Passes on any group's {@link RaftHost#reportLateAcknowledgement}, which delays a step-down. */
+  public void onLinkBacklog(int replicaId) {
+    if (leader != null) {
+      leader.onLinkBacklog(replicaId);
     }
   }
 
@@ -554,17 +560,14 @@ public final class RaftNode {
     // A leader sent its own pre-votes in an earlier term, so this one has stepped down.
     boolean isFromFormerLeader =
         message.senderId() == follower.getLeaderId() && message.term() == getTerm();
-    election.onVoteRequest(message, request, hasActiveLeader() && !isFromFormerLeader);
+    boolean hasLeader =
+        leader != null || (getLeaderId() != NO_REPLICA && election.isLeaderContactRecent());
+    election.onVoteRequest(message, request, hasLeader && !isFromFormerLeader);
     if (isFromFormerLeader) {
       // It may receive nothing, so this replica campaigns even if it has granted the request.
       election.preventYieldTo(message.senderId());
       onConnectionReset(message.senderId());
     }
-  }
-
-  private boolean hasActiveLeader() {
-    return leader != null
-        || (follower.getLeaderId() != NO_REPLICA && election.isLeaderContactRecent());
   }
 
   private void becomeFollower() {

@@ -15,7 +15,7 @@ final class Replicator {
   /** The congestion window grows by one byte for this many flushed bytes. */
   private static final int FLUSHED_BYTES_PER_WINDOW_BYTE = 4;
 
-  private record InflightRequest(long lastIndex, long sizeBytes) {}
+  private record InflightRequest(long lastIndex, long sizeBytes, long sendTick) {}
 
   private final LocalReplica local;
   private final RaftLog log;
@@ -148,7 +148,11 @@ final class Replicator {
     progress.recordAcknowledgement(response);
     while (!inflightRequests.isEmpty()
         && inflightRequests.element().lastIndex() <= progress.getMatchIndex()) {
-      long sizeBytes = inflightRequests.remove().sizeBytes();
+      InflightRequest request = inflightRequests.remove();
+      if (log.getTickCount() - request.sendTick() > local.getSettings().electionTicks() / 2) {
+        local.reportLateAcknowledgement(progress.getId());
+      }
+      long sizeBytes = request.sizeBytes();
       inflightBytes -= sizeBytes;
       congestionWindowBytes += sizeBytes / FLUSHED_BYTES_PER_WINDOW_BYTE;
       isCatchingUp = nextIndex <= log.getCommitIndex();
@@ -224,7 +228,7 @@ final class Replicator {
     if (!entries.isEmpty()) {
       nextIndex += entries.size();
       int sizeBytes = request.getSizeBytes();
-      inflightRequests.add(new InflightRequest(getSentIndex(), sizeBytes));
+      inflightRequests.add(new InflightRequest(getSentIndex(), sizeBytes, log.getTickCount()));
       inflightBytes += sizeBytes;
     }
     local.sendMessage(progress.getId(), request);

@@ -12,6 +12,7 @@ import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
 import dev.tiller.shard.DiskReserve;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -27,6 +28,10 @@ final class HostContext {
   final DiskMonitor disk;
   final BackPressure backPressure;
   final AbsentPeers absentPeers;
+
+  /** When each peer last acknowledged a request late. Written and read on all loops. */
+  final Map<Integer, Long> lateAcknowledgementMsByPeer = new ConcurrentHashMap<>();
+
   final SuccessorBalancer successors = new SuccessorBalancer();
   final ShardDirectory directory;
   final HeldRanges heldRanges = new HeldRanges();

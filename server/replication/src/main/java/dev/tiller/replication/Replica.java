@@ -558,6 +558,11 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
     }
 
     @Override
+    public void reportLateAcknowledgement(int followerId) {
+      host.lateAcknowledgementMsByPeer.put(followerId, loop.eventLoop.getMonotonicMs());
+    }
+
+    @Override
     public void persistTerm(long term, long writeSequence) {
       loop.getOwner().trackWrite(shard.log.appendTerm(term), Replica.this, writeSequence);
     }

@@ -35,6 +35,7 @@ final class ReplicaLoop {
 
   private final StarvationDetector starvation;
   private long stallIntervalCount;
+  private long lastBacklogReportMs = Long.MIN_VALUE;
   private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
   private volatile long archivePosition = EntryPositions.NO_POSITION;
   private volatile boolean isReady;
@@ -195,6 +196,17 @@ final class ReplicaLoop {
     io.waits.startSampling(Wait.Stage.LOOP);
   }
 
+  /** Includes the acknowledgements of other loops, whose connections share the network path. */
+  private void reportLinkBacklogs() {
+    host.lateAcknowledgementMsByPeer.forEach(
+        (peerId, acknowledgementMs) -> {
+          if (acknowledgementMs >= lastBacklogReportMs) {
+            shards.listReplicas().forEach(replica -> replica.node.onLinkBacklog(peerId));
+          }
+        });
+    lastBacklogReportMs = eventLoop.getMonotonicMs();
+  }
+
   private void onTick() {
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     io.onTick();
@@ -207,6 +219,7 @@ final class ReplicaLoop {
         || stallIntervalCount > previousIntervalCount) {
       shards.listReplicas().forEach(Replica::transferLeadershipToAnyVoter);
     }
+    reportLinkBacklogs();
     shards.listShards().forEach(LocalShard::onTick);
     long position = EntryPositions.NO_POSITION;
     long followerPosition = EntryPositions.NO_POSITION;

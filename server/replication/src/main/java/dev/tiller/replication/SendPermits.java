@@ -46,7 +46,7 @@ final class SendPermits {
       return true;
     }
     if (isRenewal
-        ? !sendQueue.shouldDropEntries(receiverId)
+        ? sendQueue.canRenewPermit(receiverId)
         : !sendersByPeer.containsKey(receiverId) && !sendQueue.isFull(receiverId)) {
       return true;
     }

@@ -2,10 +2,15 @@ package dev.tiller.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftMessage.VoteRequest;
+import dev.tiller.raft.RaftMessage.VoteResponse;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +58,27 @@ class PeerSendQueueTest {
 
     assertThat(lagging.getMetric("snapshots.installed")).isZero();
     assertThat(leader.getMetric("messages.dropped")).isZero();
+  }
+
+  @Test
+  void votesOvertakeWaitingEntries() {
+    leader.isCongested = true;
+    leader.findService(TestCluster.SHARD_ID).incrementCounter(0, count -> {});
+    cluster.waitUntil(() -> leader.findService(TestCluster.SHARD_ID) == null);
+    cluster.advanceMs(150);
+    List<RaftMessage> messages = new ArrayList<>();
+    leader.sentFrameObserver =
+        frame ->
+            frame.messages().stream()
+                .filter(ShardMessage.Raft.class::isInstance)
+                .forEach(message -> messages.add(((ShardMessage.Raft) message).message()));
+
+    leader.isCongested = false;
+    cluster.advanceMs(10);
+
+    assertThat(messages.get(0).body()).isInstanceOfAny(VoteRequest.class, VoteResponse.class);
+    assertThat(messages).anyMatch(RaftMessage::hasEntries);
+    cluster.assertStoresConverge();
   }
 
   @Test

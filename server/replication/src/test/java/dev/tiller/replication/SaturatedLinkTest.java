@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One follower is down, and the leader's link to the other is slow. */
 class SaturatedLinkTest {
@@ -62,12 +62,10 @@ class SaturatedLinkTest {
     crashOtherFollowerAndVerifyLeaders();
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "Heartbeats wait behind the entries of all shards for longer than an election timeout",
-      withExceptions = AssertionFailedError.class)
-  void leadersRemainWhileShardsCatchUp() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void leadersRemainWhileShardsCatchUp(int socketBufferMs) {
+    leader.slowLinkBufferMs = socketBufferMs;
     follower.isIsolated = true;
     cluster.incrementCounters(60);
     // The deferral of entries ends.

@@ -69,6 +69,11 @@ public final class HedgedConnection implements Connection {
   }
 
   @Override
+  public void setMaxWritableBytes(int maxBytes) {
+    primary.connection.setMaxWritableBytes(maxBytes);
+  }
+
+  @Override
   public void setMaxIncomingFrameBytes(int maxBytes) {
     primary.connection.setMaxIncomingFrameBytes(maxBytes);
   }

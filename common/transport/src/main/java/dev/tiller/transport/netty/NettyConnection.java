@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -82,6 +83,13 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     return !closed
         && (channel == null ? earlyFrames.size() < MAX_WRITABLE_EARLY_FRAMES : channel.isWritable())
         && (outputLimiter == null || !outputLimiter.isCongested());
+  }
+
+  @Override
+  public void setMaxWritableBytes(int maxBytes) {
+    if (channel != null) {
+      channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxBytes, maxBytes));
+    }
   }
 
   @Override

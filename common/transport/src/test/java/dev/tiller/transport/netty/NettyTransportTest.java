@@ -83,6 +83,40 @@ class NettyTransportTest {
   }
 
   @Test
+  void staysWritableUpToItsOwnLimit() throws IOException {
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    transport.listen(
+        address,
+        transport.getLoops(),
+        connection -> {
+          accepted.complete(connection);
+          return server;
+        });
+    try (SocketChannel channel = SocketChannel.open(Addresses.resolve(address))) {
+      channel.write(ByteBuffer.wrap(new byte[] {0, 0, 0, 2, 7}));
+      server.partialFrames.acquireUninterruptibly();
+      Connection connection = accepted.join();
+      BytesValue frame = createFrame(1 << 20);
+      CompletableFuture<Integer> frameCount = new CompletableFuture<>();
+
+      connection
+          .getLoop()
+          .execute(
+              () -> {
+                connection.setMaxWritableBytes(24 << 20);
+                int count = 0;
+                for (; connection.isWritable(); count++) {
+                  connection.send(frame);
+                }
+                connection.close();
+                frameCount.complete(count);
+              });
+
+      assertThat(frameCount.join()).isGreaterThanOrEqualTo(23);
+    }
+  }
+
+  @Test
   void joinsCopiedAndSharedPartsAndReleasesAllBuffers() throws InterruptedException {
     long initialUsedBytes = BufferPool.DEFAULT.getUsedBytes();
     List<ByteString> contents =

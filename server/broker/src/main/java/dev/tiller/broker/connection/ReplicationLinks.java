@@ -54,6 +54,9 @@ public final class ReplicationLinks implements PeerLink {
 
   private static final int MAX_CONNECT_INTERVALS = 48;
 
+  /** Small, because heartbeats and votes wait behind the buffered entries. */
+  private static final int MAX_WRITABLE_BYTES = 512 << 10;
+
   /** A peer that is just joining refuses a few connections. */
   private static final int REFUSALS_BEFORE_WARNING = 50;
 
@@ -151,6 +154,9 @@ public final class ReplicationLinks implements PeerLink {
 
     @Override
     public void onFrame(SharedBuffer frame) {
+      if (!established && connection != null) {
+        connection.setMaxWritableBytes(MAX_WRITABLE_BYTES);
+      }
       established = true;
       confirmationDeadlineMs = Long.MAX_VALUE;
       try {
