@@ -20,8 +20,11 @@ import dev.tiller.replication.recovery.ReplicaReplacement;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
+import dev.tiller.storage.directory.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,9 +69,26 @@ public final class RecoveryInstaller {
   public static List<Path> findDataDirectories(List<Path> paths) throws IOException {
     // Each path must have one, or the broker of an unmounted volume would stay in the old cluster.
     for (Path path : paths) {
-      StoppedDirectory.findDataDirectories(List.of(path));
+      for (Path directory : StoppedDirectory.findDataDirectories(List.of(path))) {
+        checkOwner(directory);
+      }
     }
     return StoppedDirectory.findDataDirectories(paths);
+  }
+
+  /** The broker may be unable to read the files that another user adds to its store. */
+  private static void checkOwner(Path directory) throws IOException {
+    UserPrincipal owner = Files.getOwner(DataDirectory.resolveStore(directory));
+    String refusal =
+        "%s belongs to user %s; run the command as that user".formatted(directory, owner);
+    checkArgument(Files.isWritable(directory), "%s, on a writable mount", refusal);
+    // A network file system can give new files another owner than this process's user.
+    Path probe = Files.createTempFile(directory, "owner", ".tmp");
+    try {
+      checkArgument(Files.getOwner(probe).equals(owner), "%s", refusal);
+    } finally {
+      Files.delete(probe);
+    }
   }
 
   public String getClusterId() {

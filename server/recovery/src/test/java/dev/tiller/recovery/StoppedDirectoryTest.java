@@ -2,6 +2,7 @@ package dev.tiller.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.storage.directory.DataDirectory;
 import java.io.IOException;
@@ -62,6 +63,16 @@ class StoppedDirectoryTest {
         .hasMessageContaining("found no data directory in [" + mountPoint + "]");
     assertThat(RecoveryInstaller.findDataDirectories(List.of(root, root.getParent())))
         .containsExactly(root);
+  }
+
+  @Test
+  void installerRefusesTheDirectoryOfAnotherUser() throws IOException {
+    assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "only root can change an owner");
+    Files.setAttribute(DataDirectory.resolveStore(root), "unix:uid", 7400);
+
+    assertThatThrownBy(() -> RecoveryInstaller.findDataDirectories(List.of(root)))
+        .hasMessageContaining("run the command as that user");
+    assertThat(root).isDirectoryNotContaining("glob:**.tmp");
   }
 
   private void openDirectory(String mounts) throws IOException {

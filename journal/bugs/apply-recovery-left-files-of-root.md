@@ -1,0 +1,13 @@
+# After `apply-recovery` as root, no broker started
+
+**Found by** a model tester. With a umask of 027 or 077, the command succeeded, and the brokers of the service user exited with "cannot read the MANIFEST".
+
+**Cause.** The command opens the store as its caller, so the new files belonged to root.
+
+**Fix.** Before any change, it refuses a directory in which a new file gets another owner than the store, and names that user.
+
+**Rejected.** Changing the owners afterwards: root would follow paths that the service user controls, and an interruption would leave the same state.
+
+**Cost.** Root is also refused under a umask of 022, with which the brokers had started.
+
+**Test.** `StoppedDirectoryTest.installerRefusesTheDirectoryOfAnotherUser`, which needs root.
