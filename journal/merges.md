@@ -25,7 +25,7 @@ Compared by reasoning; only the last was built.
 | What is a generation? | The epoch's high 32 bits. | The retired shard's epoch as a floor: a living shard with a higher epoch may have a duplicate in flight. |
 | Clients of protocol 3, whose tables never drop a shard | No merge while one is connected, or for 10 minutes after. | Serving a retired ID as an alias: a worker would subscribe twice to one shard, and replace itself. |
 
-A client of protocol 3 that reaches no broker for 10 minutes and misses a merge must be restarted before it can use a new queue of that range.
+A client of protocol 3 that reaches no broker for 10 minutes and misses a merge was thought to need a restart. [That of release 0.3 does not](bugs/old-client-misses-a-merge.md).
 At first only the brokers' memory had that delay, so a restart of all of them ended it. The controller now stores a flag at each merge poll,
 and a new leader that finds it waits another 10 minutes.
 

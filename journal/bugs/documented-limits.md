@@ -24,7 +24,6 @@ A second review tested the arguments about the operator's tools. It found a case
 | A single broker trusts a damaged record header if the damage has the checksum of one later bit (`BatchSalvageTest`). | A checksum of each header, which changes the log's format. Distrusting every such record instead would stop a broker after one flipped bit in an entry that it no longer needs, which is far more likely. |
 | Nothing notices a replica that has silently lost rows, as under 0.3. | Digests of all replicas at one log index. They must ignore whether a value is in the log or the store, and two replicas that differ need a third to decide. |
 | `/safe-to-stop` reserves nothing. | A new request that reserves, with a release. [The probe cannot do it](#the-stop-probe). |
-| A Java client of 0.3 that misses a merge must be restarted. | Its routing table cannot remove a shard, and a released client cannot be changed. Brokers would have to forward for retired shards for ever. It has no test. |
 | Without TLS, S3 credentials reach the brokers in clear. | A new exchange between the command and the brokers. [Nothing less suffices](#s3-credentials). |
 
 ### The stop probe

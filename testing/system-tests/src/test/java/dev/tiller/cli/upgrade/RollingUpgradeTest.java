@@ -15,6 +15,8 @@ import dev.tiller.client.Worker;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BackupLocation;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.ProducerAdmin;
+import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.RestoreOptions;
 import dev.tiller.localcluster.ChildProcess;
@@ -34,6 +36,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +138,66 @@ class RollingUpgradeTest {
         .hasStackTraceContaining("runs an earlier release");
   }
 
+  /** The client is paused before the upgrade, so no broker knows of it and delays the merge. */
+  @Test
+  void clientOfRelease3ReachesAShardThatMergedWhileItWasPaused()
+      throws IOException, URISyntaxException {
+    String previousClassPath = buildClassPath(RELEASE_3_COMMIT);
+    Path queueFile = directory.resolve("queue");
+    Path logFile = directory.resolve("client.log");
+    try (LocalCluster cluster =
+            LocalCluster.builder(1)
+                .configureBrokers(broker -> broker.setClassPath(previousClassPath))
+                .start();
+        TillerClient client = cluster.createClientBuilder().requestTimeout(TIMEOUT).build()) {
+      AdminClient admin = client.getAdminClient();
+      admin.setBalancingEnabled(false).join();
+      admin.createQueue("kept", QueueOptions.DEFAULT).join();
+      int queueId = admin.createQueue("deleted", QueueOptions.DEFAULT).join().id();
+      long splitKey = RouteKeys.ofHash(queueId, 1);
+      splitShardAt(admin, splitKey);
+      ClusterStatus.Shard retired = findShard(admin, splitKey);
+      String name =
+          IntStream.iterate(0, index -> index + 1)
+              .mapToObj(index -> "producer" + index)
+              .filter(candidate -> RouteKeys.ofProducerName(candidate) >= splitKey)
+              .filter(candidate -> RouteKeys.ofProducerName(candidate) < retired.endKey())
+              .findFirst()
+              .orElseThrow();
+      List<String> arguments = List.of(cluster.getBootstrap(), name, queueFile.toString());
+      try (ChildProcess oldClient =
+          startProgram(MergeClient.class, previousClassPath, arguments, logFile)) {
+        waitUntil(() -> Files.readString(logFile).contains(MergeClient.READY_LINE));
+        oldClient.pause();
+        LocalBroker broker = cluster.getBroker(0);
+        broker.getProcess().terminate().join();
+        broker.setClassPath(ChildProcess.getClassPath());
+        broker.putSetting("control.planner.merge-delay-ms", "100").start();
+        waitUntilProbePasses(broker, "/readyz");
+        waitUntil(() -> admin.upgradeCluster().thenApply(unused -> true).join());
+        ProducerAdmin producers = admin.getProducerAdmin();
+        producers.deleteProducer(name, producers.describeProducer(name).join().epoch()).join();
+        admin.deleteQueue("deleted").join();
+        waitUntil(() -> findShard(admin, splitKey).startKey() < splitKey);
+
+        QueueInfo queue =
+            IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> admin.createQueue("later" + index, QueueOptions.DEFAULT).join())
+                .filter(candidate -> RouteKeys.ofHash(candidate.id(), 0) > splitKey)
+                .filter(candidate -> RouteKeys.ofHash(candidate.id(), 0) < retired.endKey())
+                .findFirst()
+                .orElseThrow();
+        Files.writeString(queueFile, queue.name());
+        oldClient.resume();
+        waitUntil(() -> !oldClient.isAlive());
+
+        assertThat(oldClient.getExitCode()).as(Files.readString(logFile)).hasValue(0);
+        assertThat(admin.getMessageAdmin().getQueueStats(queue.name()).join().committedTotal())
+            .isOne();
+      }
+    }
+  }
+
   /** An old leader would answer {@code INVALID_REQUEST}, about a field that nobody set. */
   private static void verifyMessageFeaturesAreRefused(TillerClient client) {
     AdminClient admin = client.getAdminClient();
@@ -206,29 +269,39 @@ class RollingUpgradeTest {
   private static void createQueuesInSeparateShards(AdminClient admin) {
     for (String queue : UpgradeLoad.QUEUES) {
       int queueId = admin.createQueue(queue, QueueOptions.DEFAULT).join().id();
-      long splitKey = RouteKeys.ofHash(queueId, 1 << 31);
-      waitUntil(
-          () -> {
-            ClusterStatus.Shard shard = findShard(admin, splitKey);
-            if (shard.startKey() != splitKey) {
-              admin.splitShard(shard.shardId(), splitKey).join();
-            }
-            return shard.startKey() == splitKey;
-          });
+      splitShardAt(admin, RouteKeys.ofHash(queueId, 1 << 31));
     }
+  }
+
+  private static void splitShardAt(AdminClient admin, long splitKey) {
+    waitUntil(
+        () -> {
+          ClusterStatus.Shard shard = findShard(admin, splitKey);
+          if (shard.startKey() != splitKey) {
+            admin.splitShard(shard.shardId(), splitKey).join();
+          }
+          return shard.startKey() == splitKey;
+        });
   }
 
   private static ChildProcess startLoad(
       LocalCluster cluster, String previousClassPath, Path stopFile, Path logFile)
       throws URISyntaxException {
+    List<String> arguments = List.of(cluster.getBootstrap(), stopFile.toString());
+    return startProgram(UpgradeLoad.class, previousClassPath, arguments, logFile);
+  }
+
+  private static ChildProcess startProgram(
+      Class<?> mainClass, String previousClassPath, List<String> arguments, Path logFile)
+      throws URISyntaxException {
     Path testClasses =
-        Path.of(UpgradeLoad.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path.of(mainClass.getProtectionDomain().getCodeSource().getLocation().toURI());
     return ChildProcess.start(
         ChildProcess.buildJavaCommand(
             previousClassPath + File.pathSeparator + testClasses,
             List.of("-Xmx256m"),
-            UpgradeLoad.class.getName(),
-            List.of(cluster.getBootstrap(), stopFile.toString())),
+            mainClass.getName(),
+            arguments),
         Map.of(),
         logFile);
   }
