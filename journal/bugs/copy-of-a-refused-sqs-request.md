@@ -21,5 +21,8 @@ and in the second case it must store it. So A can refuse truthfully only once th
 
 **Cost.** One lookup under the gateway's lock per message group, and one in the shard per message. Two fields of `Idempotency`, which a leader of 0.5.0 ignores, add 20 bytes to a request's message. A proxy that repeats a 429 gets a 503 or 500, so the SDK's next attempt has to store the message.
 
+**A 500 without a proxy.** In one run, a model tester got `InternalFailure` for two batches that a full queue did not store. Six more runs on a loaded machine, with about 70,000 refused entries, had none.
+By the code, that takes an attempt without an answer, as at a change of the leader. The gateway cannot know then that nothing was stored, so the answer is true.
+
 **Tests.** In `OutcomeTest`, `copyOfARefusedAttemptIsNotStoredButTheNextAttemptIs` and `copyOfARefusedAttemptIsNotStoredByAnotherBroker`; `IdempotentSendTest.refusedAttemptIsStoredOnlyByItsOwnExecutionOrTheNextAttempt`.
 `OutcomeTest.copyOfAnAttemptThatReachedNoShardIsNotStoredByAnotherBroker` is expected to fail.

@@ -17,4 +17,4 @@ On a full disk, the sweep [shares the drain rate](due-messages-fill-the-reserve.
 
 **Cost.** Below three eighths of the reserve, a queue whose timers need indexing delivers neither them nor later delayed messages until space is freed. Timers that come due together on a full disk can reach that level by themselves.
 
-**Tests.** The last five of `DelayOnFullDiskTest`.
+**Tests.** In `DelayOnFullDiskTest`, `purgeDeletesDistantTimersWithoutIndexingThem` and the four after it. The last test shows the cost, and is expected to fail.

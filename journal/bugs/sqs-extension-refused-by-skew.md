@@ -12,6 +12,9 @@ the lease, and the recorded date is not over 60 s ahead of both the caller and t
 |---|---|
 | Only restore the exception for fast clocks | It does not cover a skew under 60 s, or a slow clock. |
 | Ignore dates, and compare only hashes | A shortening whose first copy arrives late would end an extended lease. |
+| Compare dates only between requests from one address | The same, if the late shortening is another host's or passes another proxy. |
+| Record the shard's time instead of a later date | The fast host's own late shortening would then count as the newer one. |
+| Accept the SDK's retry of a refused shortening | A proxy that delays all attempts equally looks like a slow clock. |
 
 **Remaining.** A shortening from the slower of two clocks is refused until that clock reaches the recorded date. A late extension that the lease has no hash of (its first copy, a caller without invocation IDs,
 or nine changes since) is applied after a later shortening. Both only postpone a redelivery.

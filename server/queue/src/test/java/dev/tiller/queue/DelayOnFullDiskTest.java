@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delayed messages and timers get new rows without a request, which must not fill the disk. */
 class DelayOnFullDiskTest {
@@ -173,6 +174,19 @@ class DelayOnFullDiskTest {
 
     fillDisk(DiskReserve.LOW);
     assertThat(consumeMessages(worker)).hasSize(TIMER_COUNT + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No timer is delivered before all that are due with it have been indexed",
+      withExceptions = AssertionError.class)
+  void distantTimersReachAConsumerWithTheLastPartOfTheReserve() {
+    TestWorker worker = subscribeWorker();
+    setDistantTimers(worker);
+    fillDisk(DiskReserve.EXHAUSTED);
+    cluster.loop.advanceMs(60_000);
+
+    assertThat(consumeMessages(worker)).hasSize(TIMER_COUNT);
   }
 
   private void fillDisk(DiskReserve reserve) {
