@@ -15,8 +15,11 @@ That tester then found that a generic listener class was skipped, and that a gen
 | Create every lazy bean that is declared as an interface | That includes data sources and clients, which the setting is meant to defer. |
 | Start a listener when its bean is created | Nothing refers to most listeners, so they are never created. |
 
-**Open.** A listener class outside those packages is still missed. `lazyListenerOfAnotherPackageThatIsDeclaredAsAnInterfaceStarts` is expected to fail.
+**A class outside those packages,** such as a library's, is found in the bytecode of the lazy `@Bean` method: `BeanMethodReader` lists the classes whose constructors and static methods it calls. Such a class makes only that bean eager.
+Scanning the whole class path was rejected, since it reads every library at each start.
 
-**Cost.** One scan of the application's class files at startup, if any `@Bean` is lazy. Other lazy beans of a listener's supertype are created too.
+**Open.** Such a class is still missed if another method creates it. Following calls cannot resolve an interface or reflection. `lazyListenerOfAnotherPackageFromASeparateFactoryStarts` is expected to fail.
+
+**Cost.** One scan of the application's class files at startup, if any `@Bean` is lazy, and a read of each lazy bean's method and of the classes that it calls. Other lazy beans of a listener's supertype are created too.
 
 **Tests.** `TillerListenerTest.lazyListenerThatIsDeclaredAsAnInterfaceStarts` and `HiddenListenerTest`.

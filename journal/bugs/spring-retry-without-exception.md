@@ -15,6 +15,8 @@ A future that has already failed when it is returned is rolled back like an exce
 
 **Open.** If the advice rejects the last call's result and calls a fallback, both calls' outputs are committed. Resilience4j does both inside one aspect and calls the fallback on the target, so no interceptor sees either.
 `callWhoseResultAFallbackReplacesKeepsNoOutput` is expected to fail.
+Two ways to infer the fallback were considered and not built, since a wrong guess loses outputs. A result that differs from the last call's also comes from advice that only converts it.
+Staging after the last call's return also comes from advice that adds an output, and a fallback need not stage anything.
 
 **Cost.** One small map for each call of a proxied method that has a `Transaction`.
 

@@ -57,6 +57,7 @@ These pass that check. With 64 runnable threads, one acquisition of the lock tak
 | Lengthen each lease by the worst delay of a renewal | Not built. It must precede the contention, so every worker that only waits for I/O would hold its keys for 13 s after a crash. |
 | A request that makes the gateway repeat the renewals while its connection is open | Not built. Each receive would need a connection of its own. |
 | A forked renewer, which would inherit the TLS context | Not built. It would also keep the application's sockets and memory. |
+| Without an executable, a second interpreter with its own lock | Only probed. On 3.13 it imported the renewer, and ran while the main lock was held. Its API is private before 3.14 and absent in 3.11, and no frozen program was available to try. |
 | **A new process that renews the leases whose own renewal is late** | Chosen. The parent's lists of leases are its heartbeat, which needs about three acquisitions and may be late by seconds. |
 
 The same 128 messages, blocking first, over TLS on a loaded machine, one run each of at most 70 s:

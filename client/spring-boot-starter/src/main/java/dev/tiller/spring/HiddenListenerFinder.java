@@ -11,13 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.BeansException;
+import org.springframework.beans.factory.annotation.AnnotatedBeanDefinition;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.core.ResolvableType;
+import org.springframework.core.type.MethodMetadata;
+import org.springframework.core.type.classreading.CachingMetadataReaderFactory;
+import org.springframework.core.type.classreading.MetadataReaderFactory;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.function.SingletonSupplier;
 
@@ -30,6 +35,7 @@ final class HiddenListenerFinder {
 
   private final ConfigurableListableBeanFactory beans;
   private final Map<String, Class<?>> declaredTypes;
+  private final MetadataReaderFactory readers;
   private final Supplier<List<Class<?>>> undeclaredListenerClasses =
       SingletonSupplier.of(this::findUndeclaredListenerClasses);
 
@@ -37,6 +43,7 @@ final class HiddenListenerFinder {
   HiddenListenerFinder(ConfigurableListableBeanFactory beans, Map<String, Class<?>> declaredTypes) {
     this.beans = beans;
     this.declaredTypes = declaredTypes;
+    readers = new CachingMetadataReaderFactory(beans.getBeanClassLoader());
   }
 
   /** Returns the classes by bean name, with one name for each object. */
@@ -90,9 +97,23 @@ final class HiddenListenerFinder {
     if (!definition.isSingleton() || definition.getFactoryMethodName() == null) {
       return List.of();
     }
-    return undeclaredListenerClasses.get().stream()
+    return Stream.concat(undeclaredListenerClasses.get().stream(), streamCalledClasses(name))
         .filter(listener -> isSupertype(definition.getResolvableType(), listener))
         .toList();
+  }
+
+  /** A library's listener is outside the scanned packages, but its bean method may name it. */
+  private Stream<Class<?>> streamCalledClasses(String name) {
+    MethodMetadata method =
+        beans.getBeanDefinition(name) instanceof AnnotatedBeanDefinition definition
+            ? definition.getFactoryMethodMetadata()
+            : null;
+    return method == null
+        ? Stream.empty()
+        : ListenerClassScanner.findCalledListenerClasses(
+                method, beans.getBeanClassLoader(), readers)
+            .stream()
+            .filter(this::mayBeHidden);
   }
 
   /** A generic {@code listener} may have any type arguments. */
@@ -104,8 +125,12 @@ final class HiddenListenerFinder {
 
   private List<Class<?>> findUndeclaredListenerClasses() {
     return ListenerClassScanner.findListenerClasses(beans).stream()
-        .filter(type -> !Modifier.isAbstract(type.getModifiers()) && !isDeclared(type))
+        .filter(this::mayBeHidden)
         .toList();
+  }
+
+  private boolean mayBeHidden(Class<?> type) {
+    return !Modifier.isAbstract(type.getModifiers()) && !isDeclared(type);
   }
 
   private boolean isDeclared(Class<?> type) {

@@ -524,20 +524,25 @@ class TillerListenerTest {
   @ParameterizedTest
   @ValueSource(classes = {DeclaredAsInterface.class, DeclaredAsProxiedInterface.class})
   void lazyListenerThatIsDeclaredAsAnInterfaceStarts(Class<?> listener) {
-    try (ConfigurableApplicationContext context = startApplication(listener)) {
-      assertThat(context.getBean(TillerListeners.class).getWorkers()).hasSize(1);
-      assertThat(context.getBeanFactory().containsSingleton("createUnrelatedBean")).isFalse();
-    }
+    assertLazyListenerStarts(Application.class, listener);
+    assertLazyListenerStarts(ApplicationOfAnotherPackage.class, listener);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only creating a lazy bean shows a class from outside the application's packages",
-      withExceptions = AssertionError.class)
-  void lazyListenerOfAnotherPackageThatIsDeclaredAsAnInterfaceStarts() {
-    try (ConfigurableApplicationContext context =
-        startApplication(ApplicationOfAnotherPackage.class, DeclaredAsInterface.class)) {
+  void lazyListenerFromASeparateFactoryStarts() {
+    assertLazyListenerStarts(Application.class, UsesSeparateFactory.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "No scan or bean method shows it", withExceptions = AssertionError.class)
+  void lazyListenerOfAnotherPackageFromASeparateFactoryStarts() {
+    assertLazyListenerStarts(ApplicationOfAnotherPackage.class, UsesSeparateFactory.class);
+  }
+
+  private void assertLazyListenerStarts(Class<?> application, Class<?> listener) {
+    try (ConfigurableApplicationContext context = startApplication(application, listener)) {
       assertThat(context.getBean(TillerListeners.class).getWorkers()).hasSize(1);
+      assertThat(context.getBeanFactory().containsSingleton("createUnrelatedBean")).isFalse();
     }
   }
 
