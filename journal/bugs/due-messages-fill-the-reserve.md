@@ -14,6 +14,8 @@ A step that must wait ends first, so the queue can still be purged.
 | Stop all moves from half of the reserve | One queue's backlog would stop the timers of all others, and a consumer of due messages would have nothing to free. |
 | Count them in the allowance for commits | The moves would keep that used up, so a handler that sets its next timer could never commit. |
 
+The first version returned only a commit's net change, so each new state leaked its size. A second model tester's worker stopped after 355 messages. A commit now returns the bytes of its messages.
+
 **Cost.** From half of the reserve, due messages are late until 64 KiB of earlier ones are consumed, also if those belong to parked keys. The 64 queues that first use their allowance use that of their shard.
 
-**Tests.** The first four of `DelayOnFullDiskTest`.
+**Tests.** The first five of `DelayOnFullDiskTest`.

@@ -7,14 +7,15 @@
 **Fix.** A purge deletes the unindexed timers in steps of their own, before the shard's delayed messages. Two new fields of its cursor hold the position. The cursor's other fields stay at the start
 of the shard meanwhile, so a leader of 0.5.0 or 0.5.1 that takes over indexes the remaining timers as before.
 
-On a full disk, the sweep [shares the drain rate](due-messages-fill-the-reserve.md) with the due messages. It indexes nothing until one of the queue's timers is within its lead time, and nothing below three eighths of the reserve.
+On a full disk, the sweep [shares the drain rate](due-messages-fill-the-reserve.md) with the due messages. It indexes nothing until one of the queue's timers is within its lead time.
+Below three eighths of the reserve, the indexes of a shard's queues may grow by 2,048 rows together. Deliveries and cancellations make room again.
 
 | Option | Assessment |
 |---|---|
 | Let the sweep delete while a purge is active | It would continue after the purge's caller has gone, and no step could report the count. |
 | Keep the position in the cursor's route key and suffix | An earlier leader would take it for a delayed message, and skip the timers and the messages before it. |
-| Give the sweep an allowance | No timer is delivered before the sweep has ended, so nothing would return it. |
+| Index nothing below three eighths | This was the first version. One full follower then stopped even a single distant timer. |
 
-**Cost.** Below three eighths of the reserve, a queue whose timers need indexing delivers neither them nor later delayed messages until space is freed. Timers that come due together on a full disk can reach that level by themselves.
+**Cost.** Below three eighths of the reserve, a queue whose sweep needs more rows than that delivers neither them nor later delayed messages until space is freed. Timers that come due together on a full disk can reach that level by themselves.
 
-**Tests.** In `DelayOnFullDiskTest`, `purgeDeletesDistantTimersWithoutIndexingThem` and the four after it. The last test shows the cost, and is expected to fail.
+**Tests.** In `DelayOnFullDiskTest`, `purgeDeletesDistantTimersWithoutIndexingThem` and the five after it. The last test shows the cost, and is expected to fail.

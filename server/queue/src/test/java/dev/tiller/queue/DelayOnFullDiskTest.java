@@ -5,8 +5,10 @@ import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.MessageOptions;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -63,6 +65,28 @@ class DelayOnFullDiskTest {
     }
 
     assertThat(consumeMessages(subscribeWorker())).isEqualTo(bodies);
+  }
+
+  @Test
+  void commitsThatStoreStatesReturnTheAllowanceOfDueMessages() {
+    int keyCount = 1000;
+    cluster.sendToKeys(DISPATCH, "k", keyCount, 1000);
+    fillDisk(DiskReserve.LOW);
+    TestWorker worker = subscribeWorker();
+    int commitCount = 0;
+
+    for (int round = 0; round < 10_000; round++) {
+      for (Grant grant : worker.takeGrants()) {
+        Commit.Builder commit =
+            TestWorker.createCommit(grant).setState(ByteString.copyFrom(new byte[60]));
+        assertThat(worker.commit(commit).getFinalResponse().hasCommit()).isTrue();
+        commitCount++;
+        worker.addCredit(1);
+      }
+      cluster.loop.advanceMs(5);
+    }
+
+    assertThat(commitCount).isEqualTo(keyCount);
   }
 
   @Test
@@ -156,7 +180,7 @@ class DelayOnFullDiskTest {
   }
 
   @Test
-  void timersAreNotIndexedWithTheLastPartOfTheReserve() {
+  void fewTimersAreIndexedWithTheLastPartOfTheReserve() {
     TestWorker worker = subscribeWorker();
     setDistantTimers(worker);
     cluster.sendToKeys(DISPATCH, "delayed", 1, 61_000);
@@ -169,7 +193,7 @@ class DelayOnFullDiskTest {
         .pauseScans(key -> key.table() == Tables.DELAY_INDEX && scanCount.incrementAndGet() > 100);
 
     cluster.loop.advanceMs(1000);
-    assertThat(countRows(Tables.DELAYED_MESSAGE)).isEqualTo(1);
+    assertThat(countRows(Tables.DELAYED_MESSAGE)).isEqualTo(1 + 8 * TINY_SIZES.pageRows());
     assertThat(scanCount).hasValueLessThan(20);
 
     fillDisk(DiskReserve.LOW);
@@ -177,10 +201,24 @@ class DelayOnFullDiskTest {
   }
 
   @Test
+  void steadyDistantTimersAreDeliveredWithTheLastPartOfTheReserve() {
+    TestWorker worker = subscribeWorker();
+    for (int index = 0; index < TIMER_COUNT; index++) {
+      cluster.sendMessages(DISPATCH, "k" + index, "m");
+      commitTimer(worker, "k" + index, "due", 60_000 + 1000L * index);
+    }
+    fillDisk(DiskReserve.EXHAUSTED);
+    cluster.loop.advanceMs(59_000);
+
+    assertThat(IntStream.range(0, 11).map(round -> consumeMessages(worker).size()).sum())
+        .isEqualTo(TIMER_COUNT);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "No timer is delivered before all that are due with it have been indexed",
       withExceptions = AssertionError.class)
-  void distantTimersReachAConsumerWithTheLastPartOfTheReserve() {
+  void manyDistantTimersReachAConsumerWithTheLastPartOfTheReserve() {
     TestWorker worker = subscribeWorker();
     setDistantTimers(worker);
     fillDisk(DiskReserve.EXHAUSTED);

@@ -68,8 +68,8 @@ public final class GrowthLimiter {
   private long shardGrowthBytes;
 
   /**
-   * The delayed messages that have joined their keys, less what commits have deleted. They have an
-   * allowance of their own, or they would use up that of the commits that set the next timers.
+   * The delayed messages that have joined their keys, less the messages that have left. They have
+   * an allowance of their own, or they would use up that of the commits that set the next timers.
    */
   private final Int2LongMap dueBytesByQueue = new Int2LongOpenHashMap(0);
 
@@ -267,7 +267,9 @@ public final class GrowthLimiter {
   /** Returns the allowance of messages that leave their key without a commit. */
   public void recordRemoval(KeyEntry entry, List<StoredMessage> messages) {
     for (StoredMessage message : messages) {
-      addGrowth(entry.queue.queueId, -measureMessage(entry.key.length, message.content()));
+      int messageBytes = measureMessage(entry.key.length, message.content());
+      addGrowth(entry.queue.queueId, -messageBytes);
+      addDueBytes(entry.queue.queueId, -messageBytes);
       recordQuotaUse(
           Tables.MESSAGE,
           entry.routeKey,
@@ -293,6 +295,13 @@ public final class GrowthLimiter {
   public void recordCommit(KeyEntry entry, Lease lease, CommitView commit) {
     if (store.isDiskReserveLow()) {
       addGrowth(entry.queue.queueId, computeGrowthBytes(entry, lease, commit));
+    }
+    for (int index = 0; shardDueBytes > 0 && index < commit.messageCount(); index++) {
+      addDueBytes(
+          entry.queue.queueId,
+          lease.messageBytes == null
+              ? -measureMessage(entry.key.length, entry.getMaxMessageBytes())
+              : -lease.messageBytes[commit.firstIndex() + index]);
     }
     if (lease.messageBytes != null) {
       int newStateBytes = measureNewState(entry, lease, commit);
@@ -373,9 +382,6 @@ public final class GrowthLimiter {
 
   private void addGrowth(int queueId, long addedBytes) {
     shardGrowthBytes += addAllowanceUse(growthBytesByQueue, queueId, addedBytes);
-    if (addedBytes < 0) {
-      addDueBytes(queueId, addedBytes);
-    }
     if (addedBytes < 0 || isQueueBlocked(queueId)) {
       shardBlockedBytes += addClampedBytes(blockedBytesByQueue, queueId, addedBytes);
     }

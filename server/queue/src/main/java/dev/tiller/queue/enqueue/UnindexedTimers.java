@@ -21,6 +21,8 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ public final class UnindexedTimers {
 
   private static final int TIMERS_PER_LEAD_MS = 4;
   private static final int PAGES_PER_STEP = 8;
+
+  /** The index rows, in pages, that a shard's queues may add with an exhausted disk reserve. */
+  private static final int EXHAUSTED_INDEX_PAGES = 8;
 
   /** One pass over a queue's timers. A new leader starts it again. */
   private static final class Sweep {
@@ -70,6 +75,9 @@ public final class UnindexedTimers {
   private final Indexer indexer;
   private final DelayTimers schedule;
   private final Int2ObjectMap<Sweep> sweepsByQueue = new Int2ObjectOpenHashMap<>();
+
+  /** The size of each queue's index when its sweep first found the disk reserve exhausted. */
+  private final Map<Integer, Long> exhaustedRowCountsByQueue = new HashMap<>();
 
   UnindexedTimers(
       ShardRuntime runtime,
@@ -231,7 +239,7 @@ public final class UnindexedTimers {
     QueueRowOrBuilder counts = queue.getCounts();
     long nowMs = Math.max(0, runtime.loop.getWallClockMs());
     Sweep sweep = sweepsByQueue.get(queue.queueId);
-    if (sweep != null && sweep.stalled && !hasSpaceToIndex(counts)) {
+    if (sweep != null && sweep.stalled && !hasSpaceToIndex(queue)) {
       onFinished.accept(DelayedRows.getIndexBound(queue.range, nowMs + runtime.timing.tickMs()));
     } else if (sweep != null) {
       TableScan.scanReservedRows(
@@ -261,15 +269,29 @@ public final class UnindexedTimers {
     runtime.store.afterCommit(() -> onFinished.accept(DelayedRows.getIndexBound(queue.range, 0)));
   }
 
-  /** Only timers that are about to be due may use the disk's reserve, and not its last part. */
-  private boolean hasSpaceToIndex(QueueRowOrBuilder counts) {
-    return runtime.store.getDiskReserve() != DiskReserve.EXHAUSTED
-        && (!runtime.store.isDiskFull()
-            || getMinDueMs(counts) - computeLeadMs(counts) <= runtime.loop.getWallClockMs());
+  /**
+   * Only timers that are about to be due may use the disk's reserve. With its last part, a queue's
+   * index may have only a few more rows than it had then.
+   */
+  private boolean hasSpaceToIndex(QueueState queue) {
+    QueueRowOrBuilder counts = queue.getCounts();
+    boolean isUrgent = getMinDueMs(counts) - computeLeadMs(counts) <= runtime.loop.getWallClockMs();
+    if (runtime.store.getDiskReserve() != DiskReserve.EXHAUSTED) {
+      exhaustedRowCountsByQueue.clear();
+      return isUrgent || !runtime.store.isDiskFull();
+    }
+    if (!isUrgent || counts.hasDelayIndexBuild()) {
+      return false;
+    }
+    long rowCount = counts.getDelayIndexRowCount();
+    exhaustedRowCountsByQueue.putIfAbsent(queue.queueId, rowCount);
+    int pageRows = runtime.sizes.pageRows();
+    long maxAddedCount =
+        Math.max(pageRows / 4, EXHAUSTED_INDEX_PAGES * pageRows / exhaustedRowCountsByQueue.size());
+    return rowCount < exhaustedRowCountsByQueue.get(queue.queueId) + maxAddedCount;
   }
 
   private void indexPage(QueueState queue, Sweep sweep, ScanResult page) {
-    long maxBytes = hasSpaceToIndex(queue.getCounts()) ? pacer.getMaxStepBytes() : 0;
     long rewriteBytes = 0;
     RowKey nextKey = page.nextKey();
     sweep.stalled = false;
@@ -280,12 +302,12 @@ public final class UnindexedTimers {
       }
       if (timer.getDueMs() >= sweep.endDueMs && timer.getNumber() >= sweep.endNumber) {
         sweep.minDueMs = Math.min(sweep.minDueMs, timer.getDueMs());
-      } else if (rewriteBytes < maxBytes) {
+      } else if (rewriteBytes < pacer.getMaxStepBytes() && hasSpaceToIndex(queue)) {
         indexer.indexTimer(queue, row.key(), timer);
         rewriteBytes +=
             DelayPacer.estimateRewriteBytes(row.key().suffix().size(), row.value().size());
       } else {
-        sweep.stalled = maxBytes == 0;
+        sweep.stalled = !hasSpaceToIndex(queue);
         nextKey = row.key();
         break;
       }
