@@ -7,6 +7,7 @@
 **Cause.** A leader raises the tokens to its clock unless it has applied a batch of a running predecessor. An idle shard logs none, so its restarted replica had no such evidence.
 
 **Fix.** A queue shard's leader logs a batch after each barrier entry, which verifies a restarted replica. It is the same batch as for a tick of the clock, so no format changes.
+A model tester then showed on real brokers that a replaced disk gets that batch within its snapshot, so the leader logs one after each snapshot too.
 
 | Option | Assessment |
 |---|---|
@@ -14,6 +15,6 @@
 | Log a batch before each transfer | It misses a failover, and the target may be elected before it has applied the batch. |
 | Log a batch periodically | Idle shards would never stop writing. |
 
-**Cost.** One small entry per shard and restarted replica. A leader of an earlier release does not log it.
+**Cost.** One small entry per shard and restarted replica, and one per snapshot. A leader of an earlier release does not log it.
 
-**Test.** `FencingTokenScenarioTest.tokenRisesAcrossARestoreAfterAnIdleShardMovedToARestartedLeader`.
+**Tests.** In `FencingTokenScenarioTest`: `tokenRisesAcrossARestoreAfterAnIdleShardMovedToARestartedLeader` and `tokenRisesAcrossARestoreAfterAnIdleShardMovedToAnEmptiedBroker`.

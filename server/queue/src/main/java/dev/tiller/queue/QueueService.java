@@ -115,7 +115,7 @@ public final class QueueService implements ShardService {
    * the next leader.
    */
   @Override
-  public void onReplicaVerified() {
+  public void onReplicaStarted() {
     if (recovered) {
       runtime.store.requestCommit();
     }

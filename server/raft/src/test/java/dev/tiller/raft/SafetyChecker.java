@@ -82,7 +82,7 @@ final class SafetyChecker {
   }
 
   /** Checks that a replica has regained each committed entry that it flushed before its restart. */
-  void onReplicaVerified(int replicaId, TestDisk disk) {
+  void onReplicaStarted(int replicaId, TestDisk disk) {
     for (Entry entry : committedEntries.tailMap(disk.checkpoint.getIndex(), false).values()) {
       if ((flushedReplicaBits.getOrDefault(getPosition(entry), 0) & 1 << replicaId) != 0) {
         checkProperty(

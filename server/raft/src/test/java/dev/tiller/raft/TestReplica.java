@@ -185,7 +185,7 @@ final class TestReplica implements RaftHost {
       disk.isMarkedEmpty = false;
       // The checker cannot tell which of two processes with one ID flushed an entry.
       if (cluster.replacedProcess == null || cluster.replacedProcess.id != id) {
-        cluster.checker.onReplicaVerified(id, disk);
+        cluster.checker.onReplicaStarted(id, disk);
       }
     }
     if (!wasLeader && node.getRole() == Role.LEADER) {

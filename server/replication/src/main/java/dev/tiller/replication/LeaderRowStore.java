@@ -455,8 +455,8 @@ final class LeaderRowStore extends AbstractRowStore {
     }
   }
 
-  void onBarrierApplied() {
-    service.onReplicaVerified();
+  void onReplicaStarted() {
+    service.onReplicaStarted();
   }
 
   /** Releases the batch of the oldest held entry, unless a later leader proposed that entry. */

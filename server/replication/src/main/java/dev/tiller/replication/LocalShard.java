@@ -342,7 +342,14 @@ final class LocalShard implements SnapshotReceiver.Target {
       case SNAPSHOT_OFFER ->
           snapshotReceiver.onOffer(senderId, message.getSnapshotOffer(), receiver);
       case SNAPSHOT_CHUNK -> snapshotReceiver.onChunk(senderId, message.getSnapshotChunk());
-      case SNAPSHOT_REPLY -> receiver.snapshotSenders.onReply(senderId, message.getSnapshotReply());
+      case SNAPSHOT_REPLY -> {
+        boolean isInstalled =
+            receiver.snapshotSenders.onReply(senderId, message.getSnapshotReply());
+        LeaderRowStore session = receiver.getSession();
+        if (isInstalled && session != null) {
+          session.onReplicaStarted();
+        }
+      }
       case COMMITTED_ENTRY -> receiver.onCommitReported(message.getCommittedEntry());
       case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
       case PRESENCE_REPORT ->

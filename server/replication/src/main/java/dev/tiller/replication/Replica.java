@@ -491,7 +491,7 @@ final class Replica implements LoopIo.FlushListener, SendPermits.Sender {
       // The sole-copy marker follows the checkpointed membership.
       rows.writeCheckpoint();
     } else if (entry.hasBarrier() && session != null) {
-      session.onBarrierApplied();
+      session.onReplicaStarted();
     }
     if (!entry.hasPayload()) {
       return;

@@ -124,6 +124,11 @@ final class SnapshotSender {
     }
   }
 
+  /** Returns whether the receiver has answered the last chunk. */
+  boolean isComplete() {
+    return acknowledgedSequence == lastSequence;
+  }
+
   void onTick() {
     if (isReplacingState) {
       // A state that waits for a throttled store is outdated again when it opens.

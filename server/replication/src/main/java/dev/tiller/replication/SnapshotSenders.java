@@ -73,11 +73,14 @@ final class SnapshotSenders {
     sender.sendOffer();
   }
 
-  void onReply(int receiverId, SnapshotReply reply) {
+  /** Returns whether {@code reply} has completed a transfer. */
+  boolean onReply(int receiverId, SnapshotReply reply) {
     SnapshotSender sender = senders.get(receiverId);
-    if (sender != null) {
-      sender.onReply(reply);
+    if (sender == null) {
+      return false;
     }
+    sender.onReply(reply);
+    return reply.getAccepted() && sender.isComplete();
   }
 
   void onTick() {

@@ -18,8 +18,8 @@ public interface ShardService {
   /** Runs for each batch once it is committed, before its {@link RowStore#afterCommit} actions. */
   default void onBatchCommitted(long batch) {}
 
-  /** Runs once a restarted or new replica has caught up and its barrier entry is committed. */
-  default void onReplicaVerified() {}
+  /** Runs once another replica's barrier entry is committed, and once it has got a snapshot. */
+  default void onReplicaStarted() {}
 
   /** Cancels timers. The host fails the unanswered calls, and the store must not be used again. */
   void stop();

@@ -51,8 +51,8 @@ public final class HostedService implements ShardService {
   }
 
   @Override
-  public void onReplicaVerified() {
-    delegate.onReplicaVerified();
+  public void onReplicaStarted() {
+    delegate.onReplicaStarted();
   }
 
   @Override

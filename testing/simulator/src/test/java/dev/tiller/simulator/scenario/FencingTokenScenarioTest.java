@@ -43,6 +43,23 @@ class FencingTokenScenarioTest {
   }
 
   @ScenarioTest
+  void tokenRisesAcrossARestoreAfterAnIdleShardMovedToAnEmptiedBroker(Pipeline source) {
+    source.saveMessages(KEY, "a");
+    source.awaitResult(source.getCluster().createBackup());
+    source.runForMs(60_000);
+    SimulatedBroker follower = source.listReplicas(INPUT).get(1);
+    follower.crashProcess(false);
+    follower.getDisk().eraseData();
+    follower.startProcess();
+    follower.getProcess().shiftClocks(CLOCK_ERROR_MS, CLOCK_ERROR_MS);
+    source.runForMs(10_000);
+
+    source.transferLeadership(source.findShard(INPUT).shardId(), follower);
+
+    verifyTokenRisesAcrossRestore(source);
+  }
+
+  @ScenarioTest
   void tokenRisesAcrossARestoreAfterASplitUnderFastClocks(Pipeline source) {
     source.saveMessages(KEY, "a");
     source.awaitResult(source.getCluster().createBackup());
