@@ -113,6 +113,33 @@ class IdempotentSendTest {
         .isEqualTo(expectedSendCount == 0 ? ErrorCode.CONFLICT : null);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void sendOfADisconnectedCallerDoesNotFollowAQueueThatWasCreatedAgain(
+      boolean isDisconnected, int expectedSendCount) {
+    ((DefaultClient) cluster.client).disableQueueCache();
+    cluster.manualLookups = true;
+    RecordingBudget budget =
+        new RecordingBudget() {
+          @Override
+          public boolean isAbandoned() {
+            return isDisconnected;
+          }
+        };
+    IdempotentMessage message =
+        new IdempotentMessage(Message.of("a", "key", new byte[1]), "1", null);
+    CompletableFuture<?> send =
+        ClientGroup.startWithBudget(
+            budget, () -> ClientGroup.sendIdempotent(cluster.client, List.of(message)));
+
+    Response.Builder lookup = Response.newBuilder();
+    lookup.getQueueBuilder().setQueueId(ScriptedCluster.QUEUE_B).setMinSendDateMs(1);
+    cluster.answerCall(cluster.takeCall(Request.BodyCase.LOOKUP_QUEUE), lookup);
+
+    assertThat(cluster.takeCalls(SEND)).hasSize(expectedSendCount);
+    assertThat(send.isCompletedExceptionally()).isEqualTo(isDisconnected);
+  }
+
   @Test
   void waitingSendsAreRegroupedAfterASplit() {
     // Each refusal halves the window, so that most of the later sends wait.

@@ -66,7 +66,8 @@ public final class ResponseRetention {
     return budget != null && budget.isFull();
   }
 
-  boolean isAbandoned() {
+  /** Returns whether a proxy's caller has closed its connection. */
+  public boolean isAbandoned() {
     return budget != null && budget.isAbandoned();
   }
 

@@ -148,7 +148,14 @@ final class IdempotentCall<T> implements IdempotentBatcher.Attempt, RetryingRequ
 
   /** Returns whether the name may have been deleted since a caller's unanswered attempt. */
   private boolean mayFollowDeletion(QueueDescriptor descriptor) {
-    if (retryAgeMs == null || descriptor.getMinSendDateMs() == 0) {
+    if (descriptor.getMinSendDateMs() == 0) {
+      return false;
+    }
+    // A request that waited in a paused broker's socket can have any age.
+    if (operation.getRetention().isAbandoned()) {
+      return true;
+    }
+    if (retryAgeMs == null) {
       return false;
     }
     long nowMs = context.getLoop().getWallClockMs();

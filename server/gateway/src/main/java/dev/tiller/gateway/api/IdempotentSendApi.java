@@ -38,6 +38,7 @@ public final class IdempotentSendApi {
   private static CompletableFuture<?> sendMessage(ApiRequest request, String name, boolean isTopic)
       throws IOException {
     IdempotentMessage message = request.parseBody(input -> parseMessage(input, name, isTopic));
+    request.trackDisconnection();
     return ClientGroup.sendIdempotent(
             request.getClient(), List.of(message), findRetryAgeMs(request))
         .thenApply(

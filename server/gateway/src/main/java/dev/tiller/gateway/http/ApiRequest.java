@@ -144,6 +144,14 @@ public final class ApiRequest {
     return operation;
   }
 
+  /** Lets the request's operations see that the caller has disconnected, without ending them. */
+  public void trackDisconnection() {
+    context.addEndHandler(unused -> memory.markAbandoned());
+    if (context.response().closed()) {
+      memory.markAbandoned();
+    }
+  }
+
   /** Returns whether the query has the parameter {@code ticket}, which may be empty. */
   public boolean hasTicket() {
     return findQueryParameter("ticket") != null;

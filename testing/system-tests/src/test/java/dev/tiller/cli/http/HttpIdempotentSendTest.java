@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Preconditions;
 import dev.tiller.cli.http.HttpCaller.Reply;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +123,32 @@ class HttpIdempotentSendTest extends HttpFixture {
     postMessage(message);
 
     assertThat(readQueueField("stored_total")).isEqualTo(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An SDK's retry has a new date, and not the time of its first attempt",
+      withExceptions = AssertionFailedError.class)
+  void sqsRetryIsNotStoredInAQueueThatWasCreatedAgain() {
+    int firstStatus = postSqsAttempt(1).status();
+    Preconditions.checkState(firstStatus == 200, "the first status is %s", firstStatus);
+    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "").expectSuccess();
+
+    postSqsAttempt(2);
+
+    assertThat(readQueueField("stored_total")).isEqualTo(0);
+  }
+
+  private Reply postSqsAttempt(int attempt) {
+    String queueName = queuePath.substring(queuePath.lastIndexOf('/') + 1);
+    DateTimeFormatter dateFormat = DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmssX");
+    return http.withHeader("X-Amz-Target", "AmazonSQS.SendMessage")
+        .withHeader("Content-Type", "application/x-amz-json-1.0")
+        .withHeader("X-Amz-Date", dateFormat.format(Instant.now().atOffset(ZoneOffset.UTC)))
+        .withHeader("amz-sdk-invocation-id", "5b0c7a52-3f1e-4d6a-9c58-2e7f1b4d8a90")
+        .withHeader("amz-sdk-request", "attempt=" + attempt + "; max=3")
+        .post("/", "{'QueueUrl':'" + queueName + "','MessageBody':'order'}");
   }
 
   private Reply postMessage(String body) {
