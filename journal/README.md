@@ -28,6 +28,7 @@ to which it applies. [bugs](bugs) has the cause of each fixed bug, under a name 
 | [cost-of-bug-fixes.md](cost-of-bug-fixes.md) | What the fixes of protocol 3 cost |
 | [cost-of-release-0.4.md](cost-of-release-0.4.md) | What the features of release 0.4.0 cost the main job |
 | [cost-of-release-0.5.md](cost-of-release-0.5.md) | What the fixes of release 0.5.0 cost the main job |
+| [cost-of-release-0.5.2.md](cost-of-release-0.5.2.md) | What all fixes since release 0.4.0 cost |
 | [crashing-handlers.md](crashing-handlers.md) | Messages that crash their worker |
 | [damaged-files.md](damaged-files.md) | Damaged files |
 | [data-path.md](data-path.md) | Rebuilding the data path |

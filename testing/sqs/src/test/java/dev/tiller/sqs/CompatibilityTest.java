@@ -151,6 +151,29 @@ class CompatibilityTest {
         .isStrictlyBetween(getSequenceNumber(second), getSequenceNumber(queue.awaitMessage()));
   }
 
+  @ExpectedToFail(
+      value = "A delayed send has its number before the move; see the README's known issues",
+      withExceptions = AssertionError.class)
+  @Test
+  void sequenceNumberRisesFromAMovedMessageToADelayedOne() {
+    TestQueue deadLetters = TestQueue.createFifo(sqs);
+    TestQueue queue =
+        TestQueue.createFifo(sqs, "RedrivePolicy", deadLetters.formatRedrivePolicy(1));
+    queue.sendMessage("moved", "group", "1");
+    queue.sendMessage("second", "group", "2");
+    queue.changeVisibility(queue.awaitMessage().receiptHandle(), 0);
+    queue.deleteMessage(queue.awaitMessage().receiptHandle());
+    queue.setAttributes("DelaySeconds", "4");
+    queue.sendMessage("delayed", "group", "3");
+    sqs.startMessageMoveTask(start -> start.sourceArn(deadLetters.getArn()));
+
+    Message moved = queue.awaitMessage();
+    queue.deleteMessage(moved.receiptHandle());
+
+    assertThat(moved.body()).isEqualTo("moved");
+    assertThat(getSequenceNumber(queue.awaitMessage())).isGreaterThan(getSequenceNumber(moved));
+  }
+
   private int countCopiesAfterRetry(String... headers) {
     TestQueue queue = TestQueue.createStandard(sqs);
     RawCaller.callAction("SendMessage", formatSend(queue), headers);
