@@ -7,6 +7,6 @@ but left those commits out of the totals. A repetition with 1,000 sends gave `du
 
 **Fix.** The bounds allow for either outcome of each such commit, and no item is named. The run still fails, because it is not verified.
 
-**Not traced.** That simulation, whose CPU work costs 20 times the real amount, then made no commit for 120 s and answered no read of a state. Its remaining messages thus counted as lost.
+**The stall.** That simulation, whose CPU work costs 20 times the real amount, then made no commit for 120 s and answered no read of a state. Its remaining messages thus counted as lost, but [were still stored](simulated-fleet-stalls-on-repeated-commits.md).
 
 **Test.** `EffectCheckerTest.outputsOfUncertainCommitsThatTheSketchCannotListAreNoDuplicates`
