@@ -4,8 +4,10 @@
 
 **Cause.** Only a worker's close [ran the caller's loop](python-close-blocks-asyncio.md).
 
-**Fix.** A producer's close runs it too, once it has waited for 0.1 s. A usual close therefore still lets no other task run. Each poll releases the producer's lock, which [a signal handler](python-close-in-signal-handler.md) may hold.
+**A failed fix.** In 41019d18, a producer's close ran the loop too, once it had waited for 0.1 s. A second model tester showed that this is worse. Other tasks then run inside a function that has no `await`.
+With a `threading.Lock` around the `with`, a broker's pause of 0.5 s deadlocked the process. Without the lock, two messages got the same invoice number. The change was reverted.
 
-**Remaining.** If a task that runs meanwhile closes another producer, that call blocks. A server with a producer per request would otherwise nest one loop for each request of an outage, until its stack overflows. `async with` has no such limit.
+**Open.** A synchronous call either blocks its thread's loop or lets other tasks interleave with its caller, so no fix exists. `async with` does neither.
+A worker's close must run the loop, because its handlers may be coroutines on it. By the code it has the same hazard, which the manual now states.
 
-**Tests.** In `test_producer.py`, `test_close_in_a_coroutine_runs_the_loop_while_a_send_waits` and `test_closes_in_several_tasks_nest_only_one_loop`.
+**Test.** `test_close_in_a_coroutine_runs_the_loop_while_a_send_waits` in `test_producer.py` is expected to fail.

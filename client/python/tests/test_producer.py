@@ -37,41 +37,19 @@ class ProducerTest(unittest.TestCase):
         now = time.monotonic()
         self.enterContext(mock.patch("tiller._producer.time", monotonic=lambda: now))
 
+    @unittest.expectedFailure
     def test_close_in_a_coroutine_runs_the_loop_while_a_send_waits(self) -> None:
         released = self.block_action("send")
+        self.addCleanup(released.set)
 
         async def close_producer() -> None:
-            with self.client.open_producer() as producer:
-                future = producer.send("queue", "key", "body")
-                asyncio.get_running_loop().call_soon(released.set)
-            self.assertTrue(released.is_set())
-            future.result(0)
-
-        asyncio.run(close_producer())
-
-    def test_closes_in_several_tasks_nest_only_one_loop(self) -> None:
-        released = self.block_action("send")
-        self.addCleanup(released.set)
-        events: list[str] = []
-
-        async def close_inner_producer() -> None:
             producer = self.client.open_producer()
             producer.send("queue", "key", "body")
-            asyncio.get_running_loop().call_soon(events.append, "callback")
-            producer.close(0.3)
-            events.append("closed")
-            released.set()
+            asyncio.get_running_loop().call_soon(released.set)
+            producer.close(0.5)
+            self.assertTrue(released.is_set())
 
-        async def close_outer_producer() -> None:
-            with self.client.open_producer() as producer:
-                producer.send("queue", "key", "body")
-                task = asyncio.create_task(close_inner_producer())
-            await task
-            await asyncio.sleep(0)
-
-        asyncio.run(close_outer_producer())
-
-        self.assertEqual(events, ["closed", "callback"])
+        asyncio.run(close_producer())
 
     def test_open_and_queue_change_carry_the_last_ticket(self) -> None:
         def answer_request(request: Request) -> JsonObject:

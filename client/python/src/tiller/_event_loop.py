@@ -1,7 +1,6 @@
 """Waits on the thread of an asyncio loop, whose coroutines the handlers may be waiting for."""
 
 import asyncio
-import math
 import signal
 import threading
 import time
@@ -10,10 +9,6 @@ from contextlib import ExitStack
 from typing import Any
 
 POLL_INTERVAL_S = 0.01
-BLOCKING_WAIT_S = 0.1
-LOCK_RELEASE_S = 0.001
-
-_loops_in_condition_wait: set[asyncio.AbstractEventLoop] = set()
 
 
 def find_running_loop() -> asyncio.AbstractEventLoop | None:
@@ -30,30 +25,6 @@ def join_thread(thread: threading.Thread, deadline: float) -> None:
         run_loop_until(loop, lambda: not thread.is_alive() or time.monotonic() >= deadline)
     else:
         thread.join(deadline - time.monotonic())
-
-
-def wait_for_condition(
-    condition: threading.Condition, predicate: Callable[[], bool], deadline: float
-) -> None:
-    """Waits until the monotonic `deadline`, and runs the caller's asyncio loop if that takes long.
-
-    A task that runs meanwhile blocks in its own call, since nested calls could exhaust the stack.
-    """
-
-    def is_done(timeout: float) -> bool:
-        with condition:
-            is_true = condition.wait_for(predicate, min(timeout, deadline - time.monotonic()))
-        return is_true or time.monotonic() >= deadline
-
-    loop = find_running_loop()
-    if not isinstance(loop, asyncio.BaseEventLoop) or loop in _loops_in_condition_wait:
-        is_done(math.inf)
-    elif not is_done(BLOCKING_WAIT_S):
-        _loops_in_condition_wait.add(loop)
-        try:
-            run_loop_until(loop, lambda: is_done(LOCK_RELEASE_S))
-        finally:
-            _loops_in_condition_wait.discard(loop)
 
 
 def run_loop_until(loop: asyncio.BaseEventLoop, is_done: Callable[[], bool]) -> None:

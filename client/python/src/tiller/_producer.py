@@ -16,7 +16,6 @@ from ._errors import (
     get_refusal,
     mark_unconfirmed,
 )
-from ._event_loop import wait_for_condition
 from ._limits import check_limits
 from ._messages import Destination, Topic, encode_message
 from ._process import ProcessLocal, get_process_key
@@ -264,7 +263,8 @@ class Producer(Closeable):
         if threading.current_thread() is self._thread:
             raise RuntimeError("a callback of a send cannot wait for its producer to close")
         # Unlike a join, this releases the lock, which a signal handler's thread may hold in `send`.
-        wait_for_condition(self._condition, lambda: self._has_ended, deadline)
+        with self._condition:
+            self._condition.wait_for(lambda: self._has_ended, deadline - time.monotonic())
         self._aborted.set()
         self._abort_sends()
 
