@@ -47,6 +47,7 @@ The 15 s are probably the latency of a read behind the sends that clients have q
 **Cost.**
 
 - A leader whose replica on a peer is silent, and whose quorum needs it, stays for up to 10 s while that peer acknowledges other shards late. A slow disk or a deferred voter does that too.
+- A leader whose own inbound link is saturated stays longer, although its two followers could serve. [That regression is open](slow-inbound-link-keeps-leader.md).
 - With five voters, an election can wait 10 s if the lower ID loses its quorum right after a split vote, and its rival needs its pre-vote.
 - Leaders take turns sooner on a fast link whose socket is full. Throughput was not measured, nor was TLS.
 - A broker whose loops are a second late is not helped: `StarvedHostScenarioTest.shardOfTwoServesIfOneBrokersLoopsAreASecondLate` still fails.

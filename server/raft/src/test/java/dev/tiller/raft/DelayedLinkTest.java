@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quorum needs a link whose delay exceeds the election timeout. Time is simulated. */
 class DelayedLinkTest {
@@ -57,6 +58,26 @@ class DelayedLinkTest {
     cluster.advanceTime((long) timeoutTicks * TICK_MS);
 
     assertThat(leader.getRole()).isNotEqualTo(Role.LEADER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader cannot tell its own slow link from slow links of all its followers",
+      withExceptions = AssertionError.class)
+  void leaderWithASlowInboundLinkYieldsToItsFollowers() {
+    cluster.advanceTime(20 * TICK_MS);
+    RaftNode leader = cluster.getNode(1);
+    cluster.delayFilter = envelope -> envelope.receiverId() == 1;
+
+    repeatEachTick(
+        50,
+        () -> {
+          leader.onLinkBacklog(2);
+          leader.onLinkBacklog(3);
+        });
+
+    assertThat(leader.getRole()).isNotEqualTo(Role.LEADER);
+    assertThat(cluster.findLeader().orElseThrow().id).as("the successor").isNotEqualTo(1);
   }
 
   /** An election takes two round trips, and one more of each after a split vote. */
