@@ -6,6 +6,9 @@
 
 **Fix.** Before any change, it refuses a directory in which a new file gets another owner than the store, and names that user.
 
+**That was too strict.** A second model tester's store belonged to root and was writable by the broker's group. The command refused the broker's own user, and told it to be root.
+Whoever can write a store of root is now accepted (`installerAcceptsAnyUserWhoCanWriteAStoreOfRoot`). The tester also got only a path as the error when root's recovery files were unreadable; the command line now adds the cause (`TillerTest`).
+
 **Rejected.** Changing the owners afterwards: root would follow paths that the service user controls, and an interruption would leave the same state.
 
 **Cost.** Root is also refused under a umask of 022, with which the brokers had started.

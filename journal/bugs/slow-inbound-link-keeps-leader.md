@@ -24,3 +24,5 @@ One run of that case at 20 Mbit/s showed no difference: 7,435 commits with the r
 **Next step.** Trace the tester's case. The earlier fix also lets acknowledgements overtake queued entries and drops messages later. Either may keep the followers active, and then no rule about delayed followers applies.
 
 **Test.** `DelayedLinkTest.leaderWithASlowInboundLinkYieldsToItsFollowers` is expected to fail. It shows the suspected cause in simulated time.
+
+The attempt is `slow-inbound-link-keeps-leader.patch`, which applies to 5e8abfb1.

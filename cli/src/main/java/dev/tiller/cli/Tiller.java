@@ -19,6 +19,7 @@ import dev.tiller.cli.token.TokenCommand;
 import dev.tiller.cli.topic.TopicCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,9 +140,18 @@ public final class Tiller {
     }
   }
 
+  static String describeFailure(Exception exception) {
+    // The message of such an exception is only a path.
+    return exception instanceof FileSystemException failure && failure.getReason() == null
+        ? failure.getMessage() + ": " + failure.getClass().getSimpleName()
+        : Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+  }
+
   private static int reportFailure(Exception exception, PrintWriter error) {
-    String message = Objects.requireNonNullElse(exception.getMessage(), exception.toString());
-    ("error: " + message).lines().map(TerminalText::escapeText).forEach(error::println);
+    ("error: " + describeFailure(exception))
+        .lines()
+        .map(TerminalText::escapeText)
+        .forEach(error::println);
     if (System.getenv("TILLER_DEBUG") != null) {
       exception.printStackTrace(error);
     }

@@ -85,10 +85,15 @@ public final class RecoveryInstaller {
     // A network file system can give new files another owner than this process's user.
     Path probe = Files.createTempFile(directory, "owner", ".tmp");
     try {
-      checkArgument(Files.getOwner(probe).equals(owner), "%s", refusal);
+      checkArgument(isBrokerUser(Files.getOwner(probe), owner), "%s", refusal);
     } finally {
       Files.delete(probe);
     }
+  }
+
+  /** A broker that is not root uses a store of root through its group, as with a pod's fsGroup. */
+  static boolean isBrokerUser(UserPrincipal writer, UserPrincipal storeOwner) {
+    return writer.equals(storeOwner) || storeOwner.getName().equals("root");
   }
 
   public String getClusterId() {

@@ -66,6 +66,12 @@ class StoppedDirectoryTest {
   }
 
   @Test
+  void installerAcceptsAnyUserWhoCanWriteAStoreOfRoot() {
+    assertThat(RecoveryInstaller.isBrokerUser(() -> "tiller", () -> "root")).isTrue();
+    assertThat(RecoveryInstaller.isBrokerUser(() -> "root", () -> "tiller")).isFalse();
+  }
+
+  @Test
   void installerRefusesTheDirectoryOfAnotherUser() throws IOException {
     assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "only root can change an owner");
     Files.setAttribute(DataDirectory.resolveStore(root), "unix:uid", 7400);
