@@ -12,7 +12,7 @@ The end of a leadership drops its waiting reads. Three such runs drained 705 to 
 
 **Rejected.** The time since any read completed: cache hits would mask a hung disk, and a single slow batch can take over 5 s.
 
-**Cost.** A hang that follows a long read is detected up to 60 s later. A broker whose reads alone are slow can keep its leaderships.
+**Cost.** A hang that follows a long read is detected up to 60 s later. A broker whose reads alone were slow kept its leaderships, until [a later fix](slow-reads-keep-leadership.md).
 
 **Limit.** Until a broker's first long read completes, it looks hung, so leaderships move at first: for about 15 s in those runs.
 

@@ -294,6 +294,11 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
+  public long getLastSlowReadMs() {
+    return Long.MIN_VALUE;
+  }
+
+  @Override
   public long getFlushDelayMs() {
     return flushDelayMs;
   }

@@ -45,6 +45,9 @@ final class HostContext {
   /** The monotonic time until which no {@link ReadStallDetector} reports a stall. */
   final AtomicLong readGraceDeadlineMs = new AtomicLong(Long.MIN_VALUE);
 
+  /** The monotonic time at which a {@link SlowReadTracker} last saw a slow read. */
+  final AtomicLong lastSlowReadMs = new AtomicLong(Long.MIN_VALUE);
+
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
 

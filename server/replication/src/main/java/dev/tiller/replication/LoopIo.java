@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.waits.WaitProbes;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Wait;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes, reads and messages of one event loop's replicas. It reports WAL flushes to them, and
@@ -56,6 +58,7 @@ final class LoopIo {
   private final PeerSendQueue outbox;
   private final ReadBatcher reads;
   private final ReadStallDetector readStalls;
+  private final SlowReadTracker slowReads;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final List<FlushListener> flushedReplicas = new ArrayList<>();
   private final ArrayDeque<Runnable> sealTasks = new ArrayDeque<>();
@@ -76,10 +79,8 @@ final class LoopIo {
     outbox = new PeerSendQueue(host, loopIndex);
     sendPermits = new SendPermits(eventLoop, outbox, host.settings.raft().maxAppendBytes());
     readStalls = new ReadStallDetector(host.settings.tickMs(), host.readGraceDeadlineMs);
-    reads =
-        new ReadBatcher(
-            (keys, callback, onDamage) ->
-                submitRead(() -> host.storage.getStore().multiGet(keys), callback, onDamage));
+    slowReads = new SlowReadTracker(host.settings.tickMs(), host.lastSlowReadMs);
+    reads = new ReadBatcher(this::submitBatch);
   }
 
   /** Returns 0 before the loop's start. */
@@ -115,6 +116,7 @@ final class LoopIo {
     drainLimits.onTick();
     reportFlushes();
     readStallMs = readStalls.recordTick(eventLoop.getMonotonicMs());
+    slowReads.recordTick(eventLoop.getMonotonicMs());
   }
 
   void sendMessage(int receiverId, ShardMessage message) {
@@ -141,6 +143,23 @@ final class LoopIo {
                 host.storage.getStore(), host.storage.getStore().getValueReader(), onProgress),
         callback,
         onDamage);
+  }
+
+  private void submitBatch(
+      List<ByteString> keys,
+      Consumer<List<@Nullable ByteString>> callback,
+      Consumer<CorruptionException> onDamage) {
+    long submissionTick = slowReads.recordSubmission();
+    submitRead(
+        () -> host.storage.getStore().multiGet(keys),
+        values -> {
+          slowReads.recordCompletion(submissionTick);
+          callback.accept(values);
+        },
+        damage -> {
+          slowReads.recordCompletion(submissionTick);
+          onDamage.accept(damage);
+        });
   }
 
   /** Runs a leader's {@code read} off the loop. If it hangs, the loop transfers its leaderships. */

@@ -168,6 +168,11 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
+  public long getLastSlowReadMs() {
+    return loops.host.lastSlowReadMs.get();
+  }
+
+  @Override
   public long getStorageHangMs() {
     return loops.host.storageHangs.getHangMs();
   }

@@ -34,6 +34,12 @@ import org.slf4j.LoggerFactory;
  * reply. Owned by the agent's loop.
  */
 final class HeartbeatSender {
+  /** Covers the second for which the next read is pending before it counts as slow. */
+  private static final int MAX_SLOW_READ_GAP_MS = 1500;
+
+  /** Bounds how often leaderships move if the reads of all brokers are slow. */
+  private static final int SLOW_READ_RETENTION_MS = 600_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatSender.class);
 
   /** Longer than an election of the controller. */
@@ -163,6 +169,7 @@ final class HeartbeatSender {
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
+            .setReadSpeed(classifyReadSpeed(sentAtMs))
             .addAllLoopTimes(context.environment().replicas().listLoopTimes())
             .setSavedRequiredVersion(context.membership().getSavedRequiredVersion())
             .setRelease(ReleaseVersion.CURRENT)
@@ -175,6 +182,16 @@ final class HeartbeatSender {
             InternalRequest.newBuilder().setHeartbeat(heartbeat),
             response -> onReply(response.getHeartbeatReply(), version, sentAtMs, sendNext),
             failure -> onFailure(failure, sendNext));
+  }
+
+  private Heartbeat.ReadSpeed classifyReadSpeed(long nowMs) {
+    long lastSlowReadMs = context.environment().replicas().getLastSlowReadMs();
+    if (lastSlowReadMs >= nowMs - MAX_SLOW_READ_GAP_MS) {
+      return Heartbeat.ReadSpeed.READ_SPEED_SLOW;
+    }
+    return lastSlowReadMs >= nowMs - SLOW_READ_RETENTION_MS
+        ? Heartbeat.ReadSpeed.READ_SPEED_RECENTLY_SLOW
+        : Heartbeat.ReadSpeed.READ_SPEED_NORMAL;
   }
 
   private void pollReplicas(Consumer<List<ReplicaReport>> action) {

@@ -81,6 +81,7 @@ final class ClusterObserver {
         heartbeat.getBrokerId(),
         heartbeat.getFlushDelayMs(),
         capacities.isBusyWithLoad(heartbeat.getBrokerId()));
+    slowBrokers.recordReadSpeed(heartbeat, capacities.isBusyWithLoad(heartbeat.getBrokerId()));
     capacities.recordLoopTimes(heartbeat.getBrokerId(), heartbeat.getLoopTimesList());
     Map<Integer, ReplicaReport> reportsByShard = new HashMap<>();
     for (ReplicaReport report : heartbeat.getReplicasList()) {

@@ -132,7 +132,16 @@ final class PlanningLoop {
     return plan.actions().stream()
         .filter(action -> plannedRecords.contains(metadata.findShard(action.shardId())))
         .filter(action -> !operations.hasPendingCommand(action.shardId()))
+        .filter(action -> !isControllerTransferForSlowReads(action))
         .toList();
+  }
+
+  /** The controller serves from memory, and its successor would read a disk that may be as slow. */
+  private boolean isControllerTransferForSlowReads(Action action) {
+    int leaderId = metadata.getShardAt(RouteKeys.CONTROLLER_KEY).getRoute().getLeaderId();
+    return action instanceof Action.Transfer
+        && action.shardId() == RouteKeys.CONTROLLER_SHARD_ID
+        && observer.getSlowBrokers().isSlowOnlyInReads(leaderId);
   }
 
   /** A slow broker cannot measure the others, so another one must lead to identify it. */

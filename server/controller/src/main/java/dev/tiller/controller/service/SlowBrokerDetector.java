@@ -1,6 +1,8 @@
 package dev.tiller.controller.service;
 
 import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.Heartbeat.ReadSpeed;
 import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,6 +43,10 @@ final class SlowBrokerDetector {
     double averageMs;
     long highSinceMs = NEVER;
     long slowUntilMs = Long.MIN_VALUE;
+    ReadSpeed readSpeed = ReadSpeed.READ_SPEED_NORMAL;
+    long slowReadsSinceMs = NEVER;
+    String release = "";
+    boolean isMarkedForReads;
   }
 
   SlowBrokerDetector(EventLoop loop, ControlSettings settings) {
@@ -66,6 +72,31 @@ final class SlowBrokerDetector {
     boolean high = delay.averageMs > Math.max(getMinHighDelayMs(), MEDIAN_MULTIPLE * medianDelayMs);
     delay.highSinceMs = high ? Math.min(delay.highSinceMs, nowMs) : NEVER;
     if (hasLasted(delay.highSinceMs, DETECTION_INTERVALS) && (!overloaded || isSlow(brokerId))) {
+      delay.isMarkedForReads = false;
+      markSlow(brokerId, delay);
+    }
+  }
+
+  /**
+   * A broker with slow reads is slow only if no other has had any recently. The median cannot
+   * decide that, because a broker that leads no busy shard reads nothing, however slow its disk is.
+   */
+  void recordReadSpeed(Heartbeat heartbeat, boolean overloaded) {
+    int brokerId = heartbeat.getBrokerId();
+    BrokerDelay delay = delays.get(brokerId);
+    if (delay == null) {
+      return;
+    }
+    delay.readSpeed = heartbeat.getReadSpeed();
+    delay.release = heartbeat.getRelease();
+    delay.slowReadsSinceMs =
+        delay.readSpeed == ReadSpeed.READ_SPEED_SLOW
+            ? Math.min(delay.slowReadsSinceMs, loop.getMonotonicMs())
+            : NEVER;
+    if (hasLasted(delay.slowReadsSinceMs, DETECTION_INTERVALS)
+        && (!overloaded || isSlow(brokerId))
+        && areOtherReadSpeedsNormal(delay)) {
+      delay.isMarkedForReads |= !isSlow(brokerId);
       markSlow(brokerId, delay);
     }
   }
@@ -77,6 +108,7 @@ final class SlowBrokerDetector {
       delay.repliedAtMs = NEVER;
       delay.averageMs = 0;
       delay.highSinceMs = NEVER;
+      delay.slowReadsSinceMs = NEVER;
     }
   }
 
@@ -98,6 +130,11 @@ final class SlowBrokerDetector {
     return delay != null && loop.getMonotonicMs() < delay.slowUntilMs;
   }
 
+  boolean isSlowOnlyInReads(int brokerId) {
+    BrokerDelay delay = delays.get(brokerId);
+    return delay != null && isSlow(brokerId) && delay.isMarkedForReads;
+  }
+
   /** Returns whether a slow broker's delay has stayed high for twice the repair delay. */
   boolean isPersistentlySlow(int brokerId) {
     BrokerDelay delay = delays.get(brokerId);
@@ -111,6 +148,16 @@ final class SlowBrokerDetector {
     return hasLasted(medianHighSinceMs, RECOVERY_INTERVALS);
   }
 
+  /** A broker of another release may not report its slow reads. */
+  private boolean areOtherReadSpeedsNormal(BrokerDelay slowDelay) {
+    long normalCount =
+        delays.values().stream()
+            .filter(delay -> delay.readSpeed == ReadSpeed.READ_SPEED_NORMAL)
+            .filter(delay -> delay.release.equals(slowDelay.release))
+            .count();
+    return normalCount > 0 && normalCount == delays.size() - 1;
+  }
+
   private void markSlow(int brokerId, BrokerDelay delay) {
     if (!isSlow(brokerId)) {
       long slowCount = delays.keySet().stream().filter(this::isSlow).count();
@@ -118,10 +165,11 @@ final class SlowBrokerDetector {
         return;
       }
       LOGGER.warn(
-          "Broker {} is slow: its delay is {} ms and the median is {} ms",
+          "Broker {} is slow: its delay is {} ms and the median is {} ms{}",
           brokerId,
           Math.round(delay.averageMs),
-          Math.round(medianDelayMs));
+          Math.round(medianDelayMs),
+          delay.slowReadsSinceMs == NEVER ? "" : ", and its reads are slow");
     }
     delay.slowUntilMs =
         loop.getMonotonicMs() + (long) RECOVERY_INTERVALS * settings.heartbeatIntervalMs();

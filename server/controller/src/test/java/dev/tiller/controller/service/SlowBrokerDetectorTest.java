@@ -3,6 +3,8 @@ package dev.tiller.controller.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.Heartbeat.ReadSpeed;
 import dev.tiller.testsupport.ManualEventLoop;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -72,6 +74,39 @@ class SlowBrokerDetectorTest {
     runSeconds(10, brokerId -> brokerId <= 4 ? 600 : 5);
 
     assertThat(listSlowBrokers()).hasSize(2);
+  }
+
+  @Test
+  void slowReadsCountOnlyIfAllOtherBrokersReportNormalOnes() {
+    runSeconds(1, brokerId -> 5);
+    IntStream.rangeClosed(1, BROKER_COUNT)
+        .forEach(id -> reportReads(id, ReadSpeed.READ_SPEED_NORMAL, "b"));
+    reportReads(3, ReadSpeed.READ_SPEED_SLOW, "b");
+    loop.advanceMs(4000);
+    reportReads(3, ReadSpeed.READ_SPEED_SLOW, "b");
+    assertThat(listSlowBrokers()).isEmpty();
+    loop.advanceMs(600_000);
+
+    reportReads(4, ReadSpeed.READ_SPEED_RECENTLY_SLOW, "b");
+    reportReads(3, ReadSpeed.READ_SPEED_SLOW, "b");
+    reportReads(4, ReadSpeed.READ_SPEED_NORMAL, "a");
+    reportReads(3, ReadSpeed.READ_SPEED_SLOW, "b");
+    assertThat(listSlowBrokers()).isEmpty();
+
+    reportReads(4, ReadSpeed.READ_SPEED_NORMAL, "b");
+    reportReads(3, ReadSpeed.READ_SPEED_SLOW, "b");
+    assertThat(listSlowBrokers()).containsExactly(3);
+    assertThat(detector.isPersistentlySlow(3)).isFalse();
+  }
+
+  private void reportReads(int brokerId, ReadSpeed speed, String release) {
+    detector.recordReadSpeed(
+        Heartbeat.newBuilder()
+            .setBrokerId(brokerId)
+            .setReadSpeed(speed)
+            .setRelease(release)
+            .build(),
+        false);
   }
 
   private void runSeconds(int seconds, IntUnaryOperator flushDelaysMs) {

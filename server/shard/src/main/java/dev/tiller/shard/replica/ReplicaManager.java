@@ -128,6 +128,9 @@ public interface ReplicaManager {
   /** Returns the age of the oldest unflushed log write at the last tick, or 0. */
   long getFlushDelayMs();
 
+  /** Returns when a point read was last slow, in monotonic time, or {@link Long#MIN_VALUE}. */
+  long getLastSlowReadMs();
+
   /**
    * Returns for how long the checkpoint store's writes, or all reads, have made no progress. It is
    * 0 below a third of {@link #STORAGE_HANG_TIMEOUT_MS}, and for a disk that is only slow or full.
