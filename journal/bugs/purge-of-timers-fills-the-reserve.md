@@ -16,6 +16,6 @@ Below three eighths of the reserve, the indexes of a shard's queues may grow by 
 | Keep the position in the cursor's route key and suffix | An earlier leader would take it for a delayed message, and skip the timers and the messages before it. |
 | Index nothing below three eighths | This was the first version. One full follower then stopped even a single distant timer. |
 
-**Cost.** Below three eighths of the reserve, a queue whose sweep needs more rows than that delivers neither them nor later delayed messages until space is freed. Timers that come due together on a full disk can reach that level by themselves.
+**Cost.** Below three eighths of the reserve, a sweep that needs more rows than that [continues only as its timers are consumed](stalled-sweep-delivers-no-timer.md).
 
-**Tests.** In `DelayOnFullDiskTest`, `purgeDeletesDistantTimersWithoutIndexingThem` and the five after it. The last test shows the cost, and is expected to fail.
+**Tests.** In `DelayOnFullDiskTest`, `purgeDeletesDistantTimersWithoutIndexingThem` and the five after it.

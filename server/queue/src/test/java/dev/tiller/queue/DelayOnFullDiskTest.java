@@ -3,6 +3,7 @@ package dev.tiller.queue;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static dev.tiller.queue.TestCluster.createMessage;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -182,8 +183,10 @@ class DelayOnFullDiskTest {
   @Test
   void fewTimersAreIndexedWithTheLastPartOfTheReserve() {
     TestWorker worker = subscribeWorker();
-    setDistantTimers(worker);
-    cluster.sendToKeys(DISPATCH, "delayed", 1, 61_000);
+    setDistantTimersOfOneKey(worker);
+    cluster
+        .openProducer(DISPATCH)
+        .send(1, createMessage(DISPATCH, "k", "m").toBuilder().setDelayMs(61_000).build());
     fillDisk(DiskReserve.EXHAUSTED);
     cluster.loop.advanceMs(62_000);
     AtomicInteger scanCount = new AtomicInteger();
@@ -215,9 +218,6 @@ class DelayOnFullDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No timer is delivered before all that are due with it have been indexed",
-      withExceptions = AssertionError.class)
   void manyDistantTimersReachAConsumerWithTheLastPartOfTheReserve() {
     TestWorker worker = subscribeWorker();
     setDistantTimers(worker);
@@ -225,6 +225,89 @@ class DelayOnFullDiskTest {
     cluster.loop.advanceMs(60_000);
 
     assertThat(consumeMessages(worker)).hasSize(TIMER_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keysKeepTheirDueOrderWhileTheSweepWaitsForSpace(boolean failsOver) {
+    TestWorker worker = subscribeWorker();
+    for (int index = 0; index < TIMER_COUNT; index++) {
+      String key = "k" + index;
+      cluster.sendMessages(DISPATCH, key, "m");
+      // The sweep visits a key's timers by name, which is the reverse of their due order.
+      commitTimers(
+          worker,
+          createTimer(key, "a", key + ":3", 63_000),
+          createTimer(key, "b", key + ":1", 61_000),
+          createTimer(key, "c", key + ":0", 60_000));
+    }
+    OutgoingMessage[] delayedMessages =
+        IntStream.range(0, 5)
+            .mapToObj(index -> createMessage(DISPATCH, "k" + index, "k" + index + ":2"))
+            .map(message -> message.toBuilder().setDelayMs(62_000).build())
+            .toArray(OutgoingMessage[]::new);
+    cluster.openProducer(DISPATCH).send(1, delayedMessages);
+    fillDisk(DiskReserve.EXHAUSTED);
+    cluster.loop.advanceMs(60_000);
+    List<String> bodies = consumeMessages(worker);
+    if (failsOver) {
+      cluster.failOver(DISPATCH);
+      fillDisk(DiskReserve.EXHAUSTED);
+      worker = subscribeWorker();
+    }
+    for (int round = 0; round < 5; round++) {
+      bodies.addAll(consumeMessages(worker));
+    }
+
+    assertThat(bodies).hasSize(3 * TIMER_COUNT + 5).doesNotHaveDuplicates();
+    assertThat(bodies.stream().collect(groupingBy(body -> body.replaceAll(":.*", ""))).values())
+        .allSatisfy(keyBodies -> assertThat(keyBodies).isSorted());
+  }
+
+  @Test
+  void stalledSweepWithoutAConsumerStopsAddingRows() {
+    TestWorker worker = subscribeWorker();
+    for (int index = 0; index < 300; index++) {
+      cluster.sendMessages(DISPATCH, "k" + index, "m");
+      commitTimer(worker, "k" + index, "x".repeat(400), 60_000);
+    }
+    fillDisk(DiskReserve.EXHAUSTED);
+
+    cluster.loop.advanceMs(120_000);
+
+    assertThat(countDelayed()).isBetween(150L, 299L);
+    assertThat(countRows(Tables.DELAYED_MESSAGE)).isEqualTo(8L * TINY_SIZES.pageRows());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A key's timers are not delivered before all that are due with them are indexed",
+      withExceptions = AssertionError.class)
+  void manyDistantTimersOfOneKeyReachAConsumerWithTheLastPartOfTheReserve() {
+    TestWorker worker = subscribeWorker();
+    setDistantTimersOfOneKey(worker);
+    fillDisk(DiskReserve.EXHAUSTED);
+    cluster.loop.advanceMs(60_000);
+
+    assertThat(consumeMessages(worker)).hasSize(TIMER_COUNT);
+  }
+
+  @Test
+  void splitBuildsTheDelayIndexAtTheDrainRate() {
+    cluster.sendToKeys(DISPATCH, "k", 1000, 60_000);
+    cluster.maxBatchesAfterSplit = 0;
+    assertThat(cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1))).isTrue();
+    for (TestShard shard : cluster.shards) {
+      shard.store.setDiskReserve(DiskReserve.EXHAUSTED);
+      shard.store.setDrainBytesPerMs(10);
+    }
+    cluster.shards.forEach(TestShard::resumeCommits);
+
+    cluster.loop.advanceMs(1000);
+    assertThat(countRows(Tables.DELAY_INDEX)).isBetween(1L, 250L);
+
+    cluster.loop.advanceMs(10_000);
+    assertThat(countRows(Tables.DELAY_INDEX)).isEqualTo(1000);
   }
 
   private void fillDisk(DiskReserve reserve) {
@@ -256,14 +339,27 @@ class DelayOnFullDiskTest {
     }
   }
 
+  private void setDistantTimersOfOneKey(TestWorker worker) {
+    for (int index = 0; index < TIMER_COUNT; index++) {
+      cluster.sendMessages(DISPATCH, "k", "m");
+      commitTimers(worker, createTimer("k", "t" + index, "due", 60_000));
+    }
+  }
+
   private static void commitTimer(TestWorker worker, String key, String body, long delayMs) {
-    OutgoingMessage timer =
-        createMessage(DISPATCH, key, body).toBuilder()
-            .setDelayMs(delayMs)
-            .setOptions(MessageOptions.newBuilder().setTimerName("deadline"))
-            .build();
+    commitTimers(worker, createTimer(key, "deadline", body, delayMs));
+  }
+
+  private static OutgoingMessage createTimer(String key, String name, String body, long delayMs) {
+    return createMessage(DISPATCH, key, body).toBuilder()
+        .setDelayMs(delayMs)
+        .setOptions(MessageOptions.newBuilder().setTimerName(name))
+        .build();
+  }
+
+  private static void commitTimers(TestWorker worker, OutgoingMessage... timers) {
     Grant grant = worker.takeOnlyGrant();
-    assertThat(worker.commit(grant, timer).getFinalResponse().hasCommit()).isTrue();
+    assertThat(worker.commit(grant, timers).getFinalResponse().hasCommit()).isTrue();
     worker.addCredit(1);
   }
 

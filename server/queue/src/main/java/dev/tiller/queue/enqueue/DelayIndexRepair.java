@@ -20,18 +20,24 @@ import java.util.function.BiConsumer;
 final class DelayIndexRepair {
   private static final int PAGES_PER_STEP = 8;
 
+  /** The size of an index row apart from the key suffix of its message row. */
+  private static final int INDEX_ROW_OVERHEAD_BYTES = 32;
+
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final DelayedRows rows;
   private final QueueStepRunner steps;
   private final DelayTimers timers;
+  private final DelayPacer pacer;
 
   DelayIndexRepair(
       ShardRuntime runtime,
       QueueTable queues,
       DelayedRows rows,
       QueueStepRunner steps,
-      DelayTimers timers) {
+      DelayTimers timers,
+      DelayPacer pacer) {
+    this.pacer = pacer;
     this.runtime = runtime;
     this.queues = queues;
     this.rows = rows;
@@ -59,14 +65,30 @@ final class DelayIndexRepair {
     }
     steps.submitPageStep(
         from,
-        PAGES_PER_STEP,
+        runtime.store.isDiskFull() ? 1 : PAGES_PER_STEP,
         (queue, page) -> {
           handler.accept(queue, page);
           RowKey nextKey = page.nextKey();
-          if (nextKey != null) {
+          if (nextKey == null) {
+            return;
+          }
+          long delayMs = computeDelayMs(from, page);
+          if (delayMs > 0) {
+            runtime.scheduleTask(delayMs, () -> submitPage(nextKey, handler));
+          } else {
             submitPage(nextKey, handler);
           }
         });
+  }
+
+  /** A full disk slows a build but never stops it, because due messages wait for its end. */
+  private long computeDelayMs(RowKey from, ScanResult page) {
+    return from.table() == Tables.DELAY_INDEX
+        ? 0
+        : pacer.computeDrainTimeMs(
+            page.rows().stream()
+                .mapToLong(row -> INDEX_ROW_OVERHEAD_BYTES + row.key().suffix().size())
+                .sum());
   }
 
   private void trimPage(QueueState queue, ScanResult page) {

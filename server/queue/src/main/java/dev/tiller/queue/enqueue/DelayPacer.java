@@ -55,6 +55,12 @@ final class DelayPacer {
     postponedQueueIds.add(queueId);
   }
 
+  /** Returns how long the shard's drain rate takes for {@code byteCount}, or 0 without a limit. */
+  long computeDrainTimeMs(long byteCount) {
+    long drainBytesPerMs = runtime.store.getDrainBytesPerMs();
+    return runtime.store.isDiskFull() && drainBytesPerMs > 0 ? byteCount / drainBytesPerMs : 0;
+  }
+
   /** Charges the shard's drain rate for the rows that a step writes. */
   void recordStep(long byteCount) {
     long drainBytesPerMs = runtime.store.getDrainBytesPerMs();

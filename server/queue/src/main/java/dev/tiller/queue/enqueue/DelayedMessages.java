@@ -61,6 +61,7 @@ public final class DelayedMessages {
   private final DelayedRows rows;
   private final QueueStepRunner steps;
   private final DelayTimers timers;
+  private final DelayPacer pacer;
   private final TimerRows timerRows;
   private final UnindexedTimers unindexedTimers;
   private final GrowthLimiter growth;
@@ -84,7 +85,7 @@ public final class DelayedMessages {
     this.metadata = metadata;
     rows = new DelayedRows(runtime.store, queues);
     steps = new QueueStepRunner(runtime, queues);
-    DelayPacer pacer = new DelayPacer(runtime, growth);
+    pacer = new DelayPacer(runtime, growth);
     unindexedTimers = new UnindexedTimers(runtime, queues, steps, pacer, this::indexTimer);
     timers =
         new DelayTimers(
@@ -160,7 +161,7 @@ public final class DelayedMessages {
 
   /** Finds the queues with delayed messages in the background, and resumes their work. */
   public void resumeQueues() {
-    DelayIndexRepair repair = new DelayIndexRepair(runtime, queues, rows, steps, timers);
+    DelayIndexRepair repair = new DelayIndexRepair(runtime, queues, rows, steps, timers, pacer);
     TableScan.scanTable(
         runtime,
         Tables.QUEUE,

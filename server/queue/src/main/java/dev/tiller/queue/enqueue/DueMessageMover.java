@@ -19,10 +19,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Appends delayed messages that are due to their keys, one page of a queue's index at a time. */
 final class DueMessageMover implements DelayTimers.DueHandler {
+  /** The pages that a step searches for swept keys while the sweep waits for disk space. */
+  private static final int STALLED_SEARCH_PAGES = 8;
+
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final DelayedRows rows;
@@ -63,7 +67,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
           runtime,
           from,
           to,
-          1,
+          unindexedTimers.isSweepStalled(queueId) ? STALLED_SEARCH_PAGES : 1,
           (page, reservation) ->
               onDuePage(
                   page,
@@ -90,21 +94,49 @@ final class DueMessageMover implements DelayTimers.DueHandler {
           } else if (!precedesUnindexedTimers(queue, page.rows().get(0))) {
             // A key's earlier timer may not be indexed yet. The sweep's steps alternate with these.
             unindexedTimers.scheduleSweep(queue.range, queue.getCounts());
-            if (unindexedTimers.isSweepStalled(queue)) {
-              pacer.postponeMove(queue.queueId);
+            Runnable onMoved = () -> onFinished.accept(page.rows().get(0).key());
+            if (unindexedTimers.isSweepStalled(queue.queueId)) {
+              moveSweptKeys(queue, page, onMoved);
+            } else {
+              onMoved.run();
             }
-            onFinished.accept(page.rows().get(0).key());
           } else {
-            movePage(queue, page, nextKey -> findNextKey(nextKey, to, onFinished));
+            movePage(
+                queue,
+                page,
+                row -> precedesUnindexedTimers(queue, row),
+                nextKey -> findNextKey(nextKey, to, onFinished));
           }
         });
+  }
+
+  /** Moves the messages of keys that a stalled sweep has passed, which lets it index more. */
+  private void moveSweptKeys(QueueState queue, ScanResult page, Runnable onMoved) {
+    List<Row> sweptRows = page.rows().stream().filter(row -> isSwept(queue, row)).toList();
+    if (sweptRows.isEmpty()) {
+      pacer.postponeMove(queue.queueId);
+      onMoved.run();
+    } else {
+      movePage(queue, new ScanResult(sweptRows, null), row -> true, nextKey -> onMoved.run());
+    }
+  }
+
+  private boolean isSwept(QueueState queue, Row indexRow) {
+    return unindexedTimers.hasSweptKey(
+        queue,
+        DelayedRows.parseIndexRow(indexRow).getRouteKey(),
+        Tables.getLeadingNumber(indexRow.key()));
   }
 
   private static boolean precedesUnindexedTimers(QueueState queue, Row indexRow) {
     return Tables.getLeadingNumber(indexRow.key()) < UnindexedTimers.getMinDueMs(queue.getCounts());
   }
 
-  private void movePage(QueueState queue, ScanResult page, Consumer<@Nullable RowKey> onMoved) {
+  private void movePage(
+      QueueState queue,
+      ScanResult page,
+      Predicate<Row> canMove,
+      Consumer<@Nullable RowKey> onMoved) {
     List<RowKey> messageKeys = new ArrayList<>();
     long initialBytes = movingBytes;
     long rewriteBytes = 0;
@@ -123,7 +155,8 @@ final class DueMessageMover implements DelayTimers.DueHandler {
     } while (rowCount < page.rows().size()
         && movingBytes < runtime.sizes.pageBytes()
         && rewriteBytes < pacer.getMaxStepBytes()
-        && precedesUnindexedTimers(queue, page.rows().get(rowCount)));
+        && rowCount < runtime.sizes.pageRows()
+        && canMove.test(page.rows().get(rowCount)));
     pacer.recordStep(rewriteBytes);
     long pageBytes = movingBytes - initialBytes;
     RowKey nextKey =

@@ -151,10 +151,19 @@ public final class UnindexedTimers {
     }
   }
 
-  /** Returns whether the sweep of {@code queue} waits for disk space. */
-  boolean isSweepStalled(QueueState queue) {
-    Sweep sweep = sweepsByQueue.get(queue.queueId);
+  /** Returns whether the sweep of {@code queueId} waits for disk space. */
+  boolean isSweepStalled(int queueId) {
+    Sweep sweep = sweepsByQueue.get(queueId);
     return sweep != null && sweep.stalled;
+  }
+
+  /**
+   * Returns whether the running sweep of {@code queue} has indexed every timer of {@code routeKey}
+   * that is due at or before {@code dueMs}.
+   */
+  boolean hasSweptKey(QueueState queue, long routeKey, long dueMs) {
+    Sweep sweep = sweepsByQueue.get(queue.queueId);
+    return sweep != null && routeKey < sweep.cursor.routeKey() && dueMs < sweep.minDueMs;
   }
 
   void startSweeps() {

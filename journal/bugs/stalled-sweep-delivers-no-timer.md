@@ -1,0 +1,21 @@
+# A sweep that waited for disk space delivered none of its timers
+
+**Found by** a model tester. Indexing 592,000 timers with one deadline took a disk below three eighths of its reserve, where [the sweep stops](purge-of-timers-fills-the-reserve.md). A consumer could then free nothing.
+
+**Cause.** No message became due before the sweep had ended, because an earlier timer of its key might be unindexed. The sweep in turn waited for deliveries.
+
+**Fix.** Order matters only within a key, and the sweep runs in key order. While it waits, `DueMessageMover` moves the messages of keys below its cursor, if they are due before every timer that it has left unindexed.
+Each move lets the sweep add one index row. Without a consumer, the allowance of due messages stops both.
+
+| Option | Assessment |
+|---|---|
+| Let the sweep finish | It uses up the reserve. |
+| Keep a second cursor behind the skipped rows | A key that is swept meanwhile could have a later message moved first. Each step therefore starts at the first row. |
+
+**Cost.** A waiting queue reads up to 2,048 index rows ten times a second. Keys get their timers in the sweep's order, so some are late.
+
+**Still open.** The queue waits for space if its 2,048 rows cannot be delivered: they belong to one key, or a split has had timers indexed that are not yet due.
+It also waits if the first 2,048 due rows belong to keys that the sweep has not passed.
+
+**Tests.** In `DelayOnFullDiskTest`, `manyDistantTimersReachAConsumerWithTheLastPartOfTheReserve` and the two after it. The third after it shows the case of one key, and is expected to fail.
+`fewTimersAreIndexedWithTheLastPartOfTheReserve` needs a sweep that stays stalled, so its timers now have one key.
