@@ -19,3 +19,6 @@ It also waits if the first 2,048 due rows belong to keys that the sweep has not 
 
 **Tests.** In `DelayOnFullDiskTest`, `manyDistantTimersReachAConsumerWithTheLastPartOfTheReserve` and the two after it. The third after it shows the case of one key, and is expected to fail.
 `fewTimersAreIndexedWithTheLastPartOfTheReserve` needs a sweep that stays stalled, so its timers now have one key.
+
+**On real brokers.** With 20,000 timers on 5,000 keys and no free space on one follower, one HTTP consumer committed a steady 45 a second, in each key's order, until the run ended after 35 s.
+A run whose last timers were probably indexed when they were set had pauses of over 10 s, and committed 708. That fits the last open case, but was not traced. The tester's 592,000 timers were not repeated.
