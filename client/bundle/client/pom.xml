@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tiller</groupId>
     <artifactId>tiller-bundle</artifactId>
-    <version>0.5.1</version>
+    <version>0.5.2</version>
   </parent>
   <artifactId>tiller-client</artifactId>
   <description>The library that applications import.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.tiller</groupId>
     <artifactId>tiller-bundle</artifactId>
-    <version>0.5.1</version>
+    <version>0.5.2</version>
   </parent>
   <artifactId>tiller-junit</artifactId>
   <description>A JUnit extension that runs a broker in the test's JVM.</description>
