@@ -53,3 +53,8 @@ The last 8,000 seeds ran with one or both exemptions, so they may hide more such
 
 The seeds 45000001 to 45024000 ran on commits from a02f8dc9 to 8c939f83, all after the changes to elections and to the replacement of a demoted voter. The last 16,000 also had the report of a voter's silence.
 Only 45007509 failed, from [an error of the simulator](bugs/simulated-connect-passes-isolation.md). Outside that range, 46560264 met the wait for a lagging voter, as it does on 0.5.0.
+
+## Release 0.5.2
+
+Seed 47023975 failed on f02d48da: a shard committed nothing, because [a retired replica that had missed a split](bugs/retired-replica-waits-for-controller.md) blocked its snapshot while the controller had no leader.
+The bug is open, and release 0.5.1 has it too. The seed still fails, so it is not in `failed-seeds.csv`. The check for stalls was not changed.

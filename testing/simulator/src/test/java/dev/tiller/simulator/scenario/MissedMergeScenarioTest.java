@@ -209,6 +209,60 @@ class MissedMergeScenarioTest {
     assertThat(meters.counter("tiller.replication.replicas.discarded").count()).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only the controller removes a retired replica that has missed a split",
+      withExceptions = AssertionError.class)
+  void retiredReplicaThatMissedASplitIsRemovedWithoutTheController() {
+    missMergeAndCrashSecondBroker(/* isSplitMissed= */ true, /* isControllerAvailable= */ false);
+  }
+
+  @Test
+  void retiredReplicaThatMissedASplitIsRemovedByTheController() {
+    missMergeAndCrashSecondBroker(/* isSplitMissed= */ true, /* isControllerAvailable= */ true);
+  }
+
+  @Test
+  void retiredReplicaThatMissedNoSplitIsRemovedWithoutTheController() {
+    missMergeAndCrashSecondBroker(/* isSplitMissed= */ false, /* isControllerAvailable= */ false);
+  }
+
+  /** Requires a commit of the absorbing shard, whose quorum needs the returned broker. */
+  private void missMergeAndCrashSecondBroker(boolean isSplitMissed, boolean isControllerAvailable) {
+    Map<String, String> settings = new HashMap<>(SHORT_LOG_SETTINGS);
+    settings.put("replication.raft.demotion-ticks", "10000");
+    startCluster(settings);
+    createQueues();
+    splitAt(queues.get(1).startKey() + 1);
+    if (!isSplitMissed) {
+      splitAt(queues.get(2).startKey());
+    }
+    scheduler.runForMs(1000);
+    setAbsentBrokerIsolated(20_000);
+    long endMs = scheduler.getNowMs() + 20_000;
+    // The entry of an earlier split often reaches the broker when the isolation ends.
+    scheduler.runForMs(5000);
+    splitAt(queues.get(2).startKey());
+    deleteAndAwaitMerge(queues.get(1));
+    sendMessages(queues.get(0), 200);
+    int leaderId = cluster.awaitSuccess(() -> admin.getClusterStatus(true)).controllerLeaderId();
+    checkState(scheduler.getNowMs() < endMs, "the isolation ended before the merge");
+    if (!isControllerAvailable) {
+      cluster
+          .getNetwork()
+          .setRequestDelayFunction(
+              body ->
+                  ProtobufRequest.unwrapRequest(body).getController().hasInternal() ? 600_000 : 0);
+    }
+
+    scheduler.runForMs(endMs + 3000 - scheduler.getNowMs());
+    cluster.listBrokers().subList(0, 2).stream()
+        .filter(broker -> broker.findBroker().getControlAgent().getBrokerId() != leaderId)
+        .forEach(broker -> broker.crashProcess(false));
+
+    cluster.awaitSuccess(() -> producer.send(createMessage(queues.get(0))));
+  }
+
   private void startCluster(Map<String, String> settings) {
     Map<String, String> allSettings = new HashMap<>(settings);
     allSettings.put("control.planner.merge-delay-ms", "1000");
