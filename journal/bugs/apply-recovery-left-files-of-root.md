@@ -14,3 +14,5 @@ Whoever can write a store of root is now accepted (`installerAcceptsAnyUserWhoCa
 **Cost.** Root is also refused under a umask of 022, with which the brokers had started.
 
 **Test.** `StoppedDirectoryTest.installerRefusesTheDirectoryOfAnotherUser`, which needs root.
+
+**Open.** Root is accepted on a store that it owns, although the broker may use that store through its group. Under a umask of 027 a broker then failed to open the log, as with release 0.5.1. It has no test.

@@ -22,3 +22,8 @@ It also waits if the first 2,048 due rows belong to keys that the sweep has not 
 
 **On real brokers.** With 20,000 timers on 5,000 keys and no free space on one follower, one HTTP consumer committed a steady 45 a second, in each key's order, until the run ended after 35 s.
 A run whose last timers were probably indexed when they were set had pauses of over 10 s, and committed 708. That fits the last open case, but was not traced. The tester's 592,000 timers were not repeated.
+
+**Several timers per key still pause.** A model tester gave 4,000 keys five distant timers each. In five of six runs, batches of about 350 alternated with pauses of 20 to 30 s.
+One comparison delivered 700 in 35 s, against 2,306 with release 0.5.1, which does not protect the reserve. None of 160,000 messages was lost, repeated or reordered.
+The likely cause is that `PageScan` ends a page after 256 buffered deletions, while `moveSweptKeys` starts at the first row and ignores the page's next key. Continuing the scan within the step has not been tried.
+This case has no test, since the queue tests' store does not end pages at deletions.
