@@ -3,6 +3,19 @@
 In each table, 33602f05 (0.4.0) and a later commit alternated three times on an otherwise idle 32-core AMD EPYC virtual machine. Three brokers of 4 cores had default settings and one shared disk.
 Every run verified all effects. Each table had its own host, so compare only within one.
 
+## The main job
+
+`freight.json` ran for five minutes at 160,000 commits/s, with the command of `docs/performance.md`. 8b6f7d2e has the code of release 0.5.2.
+
+| | 33602f05 | 8b6f7d2e |
+|---|---|---|
+| p50, ms | 24, 24, 26 | 26, 27, 29 |
+| p99, ms | 60, 58, 65 | 66, 62, 75 |
+| CPU per commit, µs | 49.8, 49.5, 49.9 | 50.2, 50.6, 50.7 |
+| Disk bytes per commit | 6,833, 6,830, 6,821 | 6,832, 6,826, 6,818 |
+
+The fixes cost 1.5% of CPU time and about 2 ms of the median. Both commits met the target of 100 ms on this host, so these runs do not show whether the late runs of 0.4.0 on another host are cured.
+
 ## Peak and failover
 
 b5116b92 has the smaller socket buffers and the changes to elections of [saturated links](bugs/saturated-link-deposes-leaders.md), and the [limit on uncommitted batches](bugs/commits-of-long-runs-exhausted-the-heap.md).

@@ -58,3 +58,12 @@ Only 45007509 failed, from [an error of the simulator](bugs/simulated-connect-pa
 
 Seed 47023975 failed on f02d48da: a shard committed nothing, because [a retired replica that had missed a split](bugs/retired-replica-waits-for-controller.md) blocked its snapshot while the controller had no leader.
 The bug is open, and release 0.5.1 has it too. The seed still fails, so it is not in `failed-seeds.csv`. The check for stalls was not changed.
+
+That was the only failure among the seeds 47000001 to 47024000, which ran on commits from b70990d2 to f02d48da. The seeds 47024001 to 47044000 passed on 8b6f7d2e, after the last change to the code.
+All 53 planted bugs were caught on cef7f1cc, which precedes the changes for slow reads and for a waiting sweep of timers.
+
+## The record of clients on 8b6f7d2e
+
+A model tester, which had written none of the code, recorded 597,200 HTTP and SQS requests to five brokers in three runs. They had 70 faults of brokers, 46 of workers, 52,021 late copies and six restores. Its 69 kinds of check found no violation, and each failed on a falsified record.
+The checks name 57 of the 206 documented promises, many only in part. They omit security, the Python, TypeScript and Spring clients, the command line and recovery. Power losses and full disks were injected through a library.
+Two upgrades from 33602f05 under load, with ten power losses, and 133,955 Java sends under 14 faults had no violation either.
